@@ -8,6 +8,7 @@
 | The parent guessed which feed was live, from a Status that was up to 2 s old, and in which a weak node lists nothing. A feed that was 4 s behind lost its precedence, and so stayed behind | The child says which subscriptions are bulk. A track that has once been current stays live, however late |
 | One parent's bulk makes a queue, and another closes the live stream's window for it | The child says so, and bulk pauses |
 | Bulk that yields seems slow, so its lanes moved every second, and each move cost a piece | A parent that sends slices has not deserted a lane, and such moves get ever rarer |
+| A live reader that started beside old log waited for all pieces under way: 1.9 s on a real 2 Mbit/s, and 5 s staged | History whose pieces take over half a second to arrive is bulk even alone |
 | A run sorted before the live stream, so a relay advertised the run's position as its live one | Runs sort last |
 
 Only a subscription that calls itself bulk is sent slices, and v0.4.0 skips the new messages. So this needs no new format, but it needs the new program at both ends.

@@ -7,7 +7,7 @@
 **Cause.** Only cores have all blocks, and nothing made a neighbor fetch one that it did not need itself.
 
 **Fix.** After 2 s without an offer or a link to a core, the reader sends a neighbor an `Errand`. That neighbor keeps a reader in the same place, so it fetches and offers the blocks in the usual way,
-as bulk. It runs at most three, only while it is current itself, and only as long as they are repeated. v0.4.0 ignores the message, and the reader then tries another neighbor.
+as bulk. It runs at most three, on at most eight tracks in all, only while it is current itself, and only as long as they are repeated. v0.4.0 ignores the message, and the reader then tries another neighbor.
 
 With real processes behind a firewall, 3 MB of old log then took 2.7 s, and a snapshot of 9 MB with its next command 5.7 s. Before, neither came in 30 s.
 

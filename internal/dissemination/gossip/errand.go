@@ -79,6 +79,9 @@ func (m *Machine) onErrand(p *Peer, e *Errand) {
 		i, m.errands = len(m.errands), append(m.errands, &reader{})
 	}
 	r := m.errands[i]
+	if m.Now-r.readAt < errandEvery/2 {
+		return
+	}
 	if r.until != e.Until || e.Number < r.placedNumber() || e.Number == 0 && e.Index != r.index {
 		*r = reader{id: e.Reader, sender: p, index: e.Index, until: e.Until, waiting: true}
 	}
@@ -92,8 +95,12 @@ func (m *Machine) onErrand(p *Peer, e *Errand) {
 }
 
 // mayRun reports an errand that cannot take the place of the node's own live stream, being a run or behind that.
+// One that leaps leaves a track behind, so it must leave room for those of the node's own readers too.
 func (m *Machine) mayRun(e *Errand) bool {
-	if len(m.tracks) == 0 || !m.onStream(m.tracks[0]) || !m.tracks[0].standing && !m.isOwn(m.tracks[0]) {
+	if len(m.tracks) == 0 || len(m.tracks) >= 2*maxOffers {
+		return false
+	}
+	if live := m.tracks[0]; !m.onStream(live) || !live.standing && !m.isOwn(live) {
 		return false
 	}
 	if e.Number >= FirstRunNumber {

@@ -43,3 +43,14 @@ func TestErrandsAreFewAndEndWhenNobodyRepeatsThem(t *testing.T) {
 		t.Errorf("the relay still holds %d bytes", r.nodes[1].heldBytes)
 	}
 }
+
+func TestAnErrandThatKeepsLeapingOpensFewTracks(t *testing.T) {
+	r := newRig(t, 1, withHistory(100_000), withOnePieceBlocks())
+	pest := r.addPuppet(r.nodes[1])
+	for i := range uint64(300) {
+		pest.send(&gossip.Errand{Reader: gossip.Reader(i % 3), Number: 1 + 7001*i%90_000, Until: 1 << 60})
+		if r.run(blockGap); r.source.Peers[0].Children > 10*gossip.Lanes {
+			t.Fatalf("the relay has %d subscriptions", r.source.Peers[0].Children)
+		}
+	}
+}

@@ -247,6 +247,7 @@ func (m *Machine) ReceivePiece(now time.Duration, conn Conn, envelope Envelope, 
 	m.counters.BytesIn += uint64(piece.Size)
 	if p := m.conns[conn]; p != nil && p.Address != "" {
 		m.hear(p)
+		m.noteCrawl(p, envelope, arriving)
 		excused := m.noteOnStrand(p, conn, piece.Size, arriving)
 		queue := m.noteArrival(p, envelope, max(piece.Size-envelope.SlicedBytes, 0), excused)
 		m.takeInTurn(p, arrival{envelope: envelope, piece: piece, at: m.Now, queue: queue})

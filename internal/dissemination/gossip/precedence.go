@@ -6,6 +6,7 @@ package gossip
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 const (
@@ -16,15 +17,27 @@ const (
 )
 
 // isBulk reports a run, or a track that is not the live stream of a node which needs another too.
+// History that crawls is bulk even alone, since a live reader that starts would wait for all that is under way.
 func (m *Machine) isBulk(t *track) bool {
-	return t.until < maxNumber || slices.ContainsFunc(m.tracks, func(other *track) bool {
+	history := t.currentAt == 0 && !m.onStream(t)
+	return t.until < maxNumber || history && t.crawls || slices.ContainsFunc(m.tracks, func(other *track) bool {
 		needed := m.isOwn(other) || other.standing && !m.isOwn(t)
 		if other == t || !needed {
 			return false
 		}
 		overtaken := other.until == maxNumber && other.frontier > t.frontier
-		return overtaken || t.currentAt == 0 && !m.onStream(t)
+		return overtaken || history
 	})
+}
+
+// noteCrawl looks at how long a piece took to arrive. On strands, that says nothing of the line.
+func (m *Machine) noteCrawl(p *Peer, envelope Envelope, arriving time.Duration) {
+	if arriving < longestQuiet || len(p.strands) > 0 {
+		return
+	}
+	if l, _ := m.find(p, envelope.Subscription); l != nil {
+		l.track.crawls = true
+	}
 }
 
 // crowds reports that a neighbor's bulk meets a queue, and that some parent holds back the live stream for one too.

@@ -9,16 +9,21 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// largeUpTo gives the sizes of a stream that is thin after a block.
+func largeUpTo(last uint64) func(uint64) int {
+	return func(number uint64) int {
+		if number <= last {
+			return blockBytes
+		}
+		return 200
+	}
+}
+
 // shareALine has a depot follow a thin stream while a second reader fetches a run, or old blocks. It returns an
 // error if the first reader is late.
 func shareALine(t *testing.T, mbit int, run bool) error {
 	const history, seconds = 10_000, 20
-	r := newRig(t, 1, withHistory(history), withBodies(func(number uint64) int {
-		if number <= history {
-			return blockBytes
-		}
-		return 200
-	}))
+	r := newRig(t, 1, withHistory(history), withBodies(largeUpTo(history)))
 	r.source.uplink = mbit * 1e6 / 8
 	depot := r.nodes[1]
 	live := depot.open(1, firstIndexOf(history+1))
@@ -151,5 +156,17 @@ func TestARelayThatLoadsASnapshotTellsOfItsLiveStreamFirst(t *testing.T) {
 	child.subscribe(1, r.archive.Last)
 	if r.run(blockGap); len(offers) != 2 || numberAt(offers[0][0].Next) != r.archive.Last+1 {
 		t.Errorf("it offers %+v", offers)
+	}
+}
+
+func TestALiveReaderThatStartsWhileOldLogCrawlsIsOnTime(t *testing.T) {
+	const history = 10_000
+	r := newRig(t, 1, withHistory(history), withBodies(largeUpTo(history)))
+	r.source.uplink = 2e6 / 8
+	r.nodes[1].open(1, 1)
+	r.publish(2000)
+	live := r.nodes[1].open(2, r.firstIndex(r.archive.Last+1))
+	if r.publish(500); !live.reached(r.archive.Last-200) || live.longestGap > stream.Promise {
+		t.Errorf("it got %d blocks, and waited %v for one", len(live.numbers), live.longestGap)
 	}
 }

@@ -304,10 +304,12 @@ func (n *rigNode) Send(conn gossip.Conn, message gossip.Message) {
 	})
 }
 
-func (n *rigNode) occupyUplink(bytes int) {
+func (n *rigNode) occupyUplink(bytes int) (took time.Duration) {
 	if n.uplink > 0 {
-		n.uplinkFreeAt = max(n.uplinkFreeAt, n.rig.Now()) + time.Duration(bytes)*time.Second/time.Duration(n.uplink)
+		took = time.Duration(bytes) * time.Second / time.Duration(n.uplink)
+		n.uplinkFreeAt = max(n.uplinkFreeAt, n.rig.Now()) + took
 	}
+	return took
 }
 
 func (n *rigNode) SendSlice(conn gossip.Conn, envelope gossip.Envelope, slice gossip.Slice) {
@@ -333,7 +335,7 @@ func (n *rigNode) SendSlice(conn gossip.Conn, envelope gossip.Envelope, slice go
 
 func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece gossip.Piece) {
 	n.rig.pieces[conn]++
-	n.occupyUplink(piece.Size - envelope.SlicedBytes)
+	arriving := n.occupyUplink(piece.Size - envelope.SlicedBytes)
 	n.send(conn, func(to *rigNode, now time.Duration) {
 		if to.puppet != nil {
 			to.puppet.receivePiece(envelope, piece)
@@ -342,7 +344,7 @@ func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece go
 		if to.tamper != nil {
 			piece = to.tamper(piece)
 		}
-		to.ReceivePiece(now, conn, envelope, to.hold(piece)[0], 0)
+		to.ReceivePiece(now, conn, envelope, to.hold(piece)[0], arriving)
 	})
 }
 

@@ -38,6 +38,8 @@ type track struct {
 	// ownedAt is when it last had one that was no errand.
 	ownedAt time.Duration
 	closing bool
+	// crawls says that one of its pieces has been long in arriving.
+	crawls bool
 	// choke is the queue in the node's own line or host, as remembered until chokedUntil.
 	choke, chokedUntil time.Duration
 	// Until calmUntil, which was set calmFor ahead, it keeps its parents.
