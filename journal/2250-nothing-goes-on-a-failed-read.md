@@ -28,5 +28,6 @@ not begun.
 `TestACoreWhoseLastSegmentIsUnreadableRepairsItself`, `TestMostCoresWaitForTheirStorageHoweverLongItIsAway`.
 
 **Cost.** A core that waits has no status, only its log. A checkpoint that is unreadable for good stays, and the scrub reports it,
-until a trim passes it. Cores of v0.4.0 count only while they vote, so a bad sector in a blackout in the middle of an upgrade waits until
-most cores are upgraded.
+until a trim passes it. Cores of v0.4.0 do not tell whether they are whole. At first they counted only while they voted, and an independent
+test showed one bad sector then stopping a half-upgraded cluster after a blackout. They now count once they have an epoch
+(`TestCoresOfAnEarlierReleaseCanRefillAnotherAfterABlackout`), so such a cluster is only as safe as v0.4.0 was.

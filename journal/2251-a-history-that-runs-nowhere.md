@@ -29,6 +29,10 @@ echoes nothing. It now counts once it is still heard 2 s after the word.
 
 A second reading, by a model, found that an appeal named its place by a bare rank. A stolen core could so have outranked every later restore. It now carries that place's manifest.
 
+An independent test then broke "the other runs nowhere". A format was meant, and had cores added. When its founder lost its disk, the forgotten cores of the earlier history
+appealed and ended it. With the founder's credentials running twice, both appealed in turn without end. So a word that an added core has signed now ends the earlier history, as in
+v0.4.0, and counts above an appeal. And no appeal over a format is disputed.
+
 **Tests.** `core/dispute_test.go`, and `TestAnAppealTakesACoreAndYieldsToALaterHistory`. The marked test wanted the added cores ready beside the
 formatted founder, which would be two live histories. Its successor wants them to wait, and then to serve every command.
 

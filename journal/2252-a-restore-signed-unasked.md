@@ -8,15 +8,16 @@ were out of reach. And `found` asked about added cores only if it was given thei
 **Fix.** The authority's folder knows which cores were added.
 
 - `found` also asks about each that the backup lacks, and that has not answered.
-- `restore` calls every address that it knows: the backup's, `--cores`, and those of `dev`. It leaves the signature to `found` if a majority is silent, or if cores
-  were added and not all refuse the connection. It does not fail, since the copy may have taken hours. `--yes` signs.
+- `restore` calls every address that it knows: the backup's, `--cores`, and those of `dev`. It leaves the signature to `found` if a majority runs or is silent, or if cores
+  were added and not all refuse the connection. It does not fail, since the copy may have taken hours. An independent test found that the first version signed beside cores that answered,
+  and on a `--yes` that was meant for damage.
 
 A restore that knows no address, of a cluster whose list has not changed, still signs. Its founding must meet every core of that list. The old cores can
 then run only as second machines under the same names, at addresses that `found` would not be given either.
 
-**Tests.** `TestRestoreSignsNothingUnaskedWhileMostCoresAreSilent`, `TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor`.
+**Tests.** `TestRestoreSignsNothingUnaskedWhileMostCoresAreSilentOrServe`, `TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor`.
 
-**Cost.** Up to 1.5 s for each such restore. A script that restores a grown cluster this way needs `--cores`, `--yes` or `found`.
+**Cost.** Up to 1.5 s for each such restore. A script that restores a grown cluster this way needs `--cores` or `found`.
 
 ## What has no fix
 

@@ -18,6 +18,7 @@ would need to know that they load it. A warning in place of the note would fail 
 **What has no fix.** A disk is finite. When it is nearly full, either commits stop or the dead depot loses commands that the retention had given up.
 
 **What went wrong.** The first version went by the slowest worker that runs, and so passed a dead one beside it. A name that is short of a worker now holds everything.
+And an independent test filled the disk of a core that was refilling, which proposes nothing. So the leader also ends the hold once any core is low.
 
 **Tests.** `TestARetentionWaitsForANamedSubscriptionWithoutASnapshot`, `TestARetentionWaitsForAWorkerThatHasEndedBesideAnother`.
 

@@ -74,18 +74,22 @@ func TestRestoreAsksAboutAnArchiveThatLacksItsEnd(t *testing.T) {
 		"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
 }
 
-func TestRestoreSignsNothingUnaskedWhileMostCoresAreSilent(t *testing.T) {
+func TestRestoreSignsNothingUnaskedWhileMostCoresAreSilentOrServe(t *testing.T) {
 	s := newSite(t)
+	signsNothing := func() {
+		out := succeeds(t, "", "restore", "--from", s.backup, "--data-dir", t.TempDir(), "--authority", s.Dir, "--yes",
+			"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
+		if strings.Contains(out, "signed    by the authority") || !strings.Contains(out, foundNext) {
+			t.Errorf("most cores may go on, and restore says %s", out)
+		}
+	}
+	signsNothing()
 	s.kill(0)
 	for _, i := range []int{1, 2} {
 		s.pause(t, i)
 		defer s.kill(i)
 	}
-	o := finish(t, program(t, "restore", "--from", s.backup, "--data-dir", t.TempDir(), "--authority", s.Dir,
-		"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name)), "")
-	if strings.Contains(o.stdout, "signed    by the authority") || !strings.Contains(o.stdout, foundNext) {
-		t.Errorf("two cores of three may go on, and restore says %+v", o)
-	}
+	signsNothing()
 }
 
 func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {

@@ -31,7 +31,7 @@ type restoreCommand struct {
 	OfCluster  string     `help:"The id of another cluster, whose log it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
 	lossFlag
 	Authority string    `help:"The folder of the cluster's authority, if this machine has it, in place of \"tidewater found\". Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
-	Cores     addresses `help:"Every core's present address. With the authority's folder, it signs unasked only if those cannot go on with the old history." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
+	Cores     addresses `help:"Every core's present address. With the authority's folder, it signs only if those cannot go on with the old history." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
 	// Epoch is accepted and ignored, so that scripts written for the first release still run.
 	Epoch uint64 `hidden:""`
 }
@@ -60,9 +60,6 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return report, err
 		})
 	}, func(folder *admin.Folder) (string, error) {
-		if c.Yes {
-			return "", nil
-		}
 		local, _ := devcluster.Load(authority) // Only the folder of "tidewater dev" lists its nodes.
 		list := report.Cores.InForce(facts.Founders(id.Cluster, credentials.CoreNames()...))
 		return admin.Client{Credentials: credentials}.WhyNotSign(ctx, folder, list, append(local.Addresses(identity.Core), c.Cores...))

@@ -9,6 +9,9 @@ package paxos
 // The other history has run on cores of its own list. Once each of those has said since that it is empty, or in this
 // history, the other runs nowhere. The core then appeals: it signs that its history takes the other's place, and that
 // word spreads and counts like any later one.
+//
+// A format that has since had cores added may run without its founders, and the authority has meant it to. The word
+// of such a core shows that. It cannot be disputed, and counts above an appeal. Nor is an appeal over a format disputed.
 
 import (
 	"cmp"
@@ -30,7 +33,7 @@ func (n *Node) mayDispute(id record.HistoryID, list *facts.Cores) bool {
 	founders, seated := rolesOf(&n.members.founders), rolesOf(list).members()
 	added := seated.Where(func(c record.Core) bool { return list.Seats[c].Ticket != 0 })
 	seesFounders := (seated &^ added).Len() >= founders.majority()
-	return added != 0 && seesFounders
+	return added != 0 && seesFounders && !latest.Grown && latest.Appeal == record.Appeal{}
 }
 
 // Disputed reports whether the core waits to see if its history goes on, or a later one.

@@ -119,6 +119,9 @@ type History struct {
 	Signer, Signature string
 	// Appeal is zero as a rule. It is no part of the History's own encoding.
 	Appeal Appeal
+	// Grown is for whoever has checked the signer to set. It says that a history under the first manifest has
+	// had a core added, which takes the authority.
+	Grown bool
 }
 
 // Appeal is the signer's word that its history goes on in the place of a later one, which runs nowhere.
@@ -160,6 +163,8 @@ func (h History) After(other History) bool {
 	switch {
 	case h.Place() != other.Place():
 		return h.Place().After(other.Place())
+	case h.Grown != other.Grown:
+		return h.Grown
 	case h.Appeal.Round != other.Appeal.Round:
 		return h.Appeal.Round > other.Appeal.Round
 	default:

@@ -125,13 +125,17 @@ func (c *Credentials) AddHistory(pem []byte) (news bool, _ error) {
 	if err := in.Close(); err != nil {
 		return false, fmt.Errorf("a history: %w", err)
 	}
+	if h.Manifest.Rank == record.FirstRank && len(appeals) == 0 {
+		signer, err := x509.ParseCertificate([]byte(h.Signer)) // It is checked before the word is taken.
+		h.Grown = err == nil && seatIn(signer).Ticket != 0
+	}
 	return c.addHistory(h)
 }
 
 func (c *Credentials) addHistory(h record.History) (added bool, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	renews := h.ID() == c.history.ID() && !c.history.After(h) && c.checkRevoked(c.historySigner) != nil
+	renews := h.ID() == c.history.ID() && h.Appeal.Over() == c.history.Appeal.Over() && c.checkRevoked(c.historySigner) != nil
 	if !h.After(c.history) && !renews {
 		return false, nil
 	}

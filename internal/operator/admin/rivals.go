@@ -38,20 +38,20 @@ func (c Client) WhyNotSign(ctx context.Context, folder *Folder, list facts.Cores
 	for _, address := range addresses {
 		targets = append(targets, Target{Role: identity.Core, Address: address})
 	}
-	var silent []string
+	var running []string // or silent
 	stopped := 0
 	for _, a := range c.askAround(ctx, targets, false) {
 		if errors.Is(a.err, syscall.ECONNREFUSED) {
 			stopped++
-		} else if a.err != nil && !errors.Is(a.err, identity.ErrUntrusted) {
-			silent = append(silent, Plain(a.Address))
+		} else if a.status.GetEpoch() > 0 || a.err != nil && !errors.Is(a.err, identity.ErrUntrusted) {
+			running = append(running, Plain(a.Address))
 		}
 	}
 	switch {
-	case len(added) > 0 && (len(silent) > 0 || stopped < listed+len(added)):
+	case len(added) > 0 && (len(running) > 0 || stopped < listed+len(added)):
 		return fmt.Sprintf("the backup lacks the cores %s, and not all cores are known to be stopped", strings.Join(added, ", ")), nil
-	case len(silent) > listed/2:
-		return fmt.Sprintf("nothing answers at %s, and the cores there are a majority", strings.Join(silent, ", ")), nil
+	case len(running) > listed/2:
+		return fmt.Sprintf("the cores at %s are a majority, and still run or do not answer", strings.Join(running, ", ")), nil
 	default:
 		return "", nil
 	}

@@ -118,3 +118,15 @@ func TestAnAbandonedRestoreEndsNoHistoryThatAnEarlierReleaseHasFoundedSince(t *t
 		c.checkNode(c.startReceiverIn(dir, c.addresses...).Addr(), 1)
 	})
 }
+
+func TestNoCoreDisputesAFormatThatHasAddedCoresOfItsOwn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0, 1, 2)
+		g.formatByMistake()
+		g.seat(3)
+		g.cores = append(g.cores, g.startAdded(3))
+		g.awaitWaiting(1, ended)
+		g.awaitWaiting(2, ended)
+	})
+}

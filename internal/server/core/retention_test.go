@@ -230,6 +230,12 @@ func TestARetentionWaitsForANamedSubscriptionWithoutASnapshot(t *testing.T) {
 		"until a disk is tight": func(c *cluster, _ *tidewater.Receiver, _ *dispatcher) {
 			c.disks[(c.leader()+1)%3].SetCapacity(900 << 20)
 		},
+		"until a core that refills is low": func(c *cluster, _ *tidewater.Receiver, _ *dispatcher) {
+			g := grown{cluster: c}
+			g.seat(3)
+			c.disks[3].SetCapacity(100 << 20)
+			c.cores = append(c.cores, g.startAdded(3))
+		},
 		"until it is retired, though no core recalls its place": func(c *cluster, depot *tidewater.Receiver, d *dispatcher) {
 			d.stop()
 			c.must(depot.Close())

@@ -35,6 +35,8 @@ type Survey struct {
 	// Tight is for the caller to set. It says that this core's disk will soon be low. The core then proposes
 	// the retentions' step itself, and keeps nothing beyond them for resends or subscriptions.
 	Tight bool
+	// AnyLow says that some core that is not silent, perhaps a learner, is short of space.
+	AnyLow bool
 	// Silent are the cores that are no longer waited for.
 	Silent paxos.Set
 	// MostAreShort says that a majority of the members lack commands after the trim point.
@@ -60,6 +62,7 @@ func Take(n *paxos.Node) Survey {
 	}
 	low := (v.Counted() &^ s.Silent).Where(func(c record.Core) bool { return v.Peers[c].Disk.Low })
 	s.Low = low != 0 && !v.Quorum(v.All&^s.Silent&^low)
+	s.AnyLow = (v.All &^ s.Silent).Where(func(c record.Core) bool { return v.Peers[c].Disk.Low }) != 0
 	if v.Me().Disk.Low {
 		s.Overdue = v.DeletedElsewhere()
 	}
