@@ -31,7 +31,8 @@ A second reading, by a model, found that an appeal named its place by a bare ran
 
 An independent test then broke "the other runs nowhere". A format was meant, and had cores added. When its founder lost its disk, the forgotten cores of the earlier history
 appealed and ended it. With the founder's credentials running twice, both appealed in turn without end. So a word that an added core has signed now ends the earlier history, as in
-v0.4.0, and counts above an appeal. And no appeal over a format is disputed.
+v0.4.0, and counts above an appeal. And no appeal over a format is disputed. That test also added up founders that had been empty at different times, so an empty
+core now counts only while it is heard. It left one thing: a receiver of v0.4.0 keeps the overruled word, and ends the cores if those are rolled back, as it would have at once.
 
 **Tests.** `core/dispute_test.go`, and `TestAnAppealTakesACoreAndYieldsToALaterHistory`. The marked test wanted the added cores ready beside the
 formatted founder, which would be two live histories. Its successor wants them to wait, and then to serve every command.

@@ -50,7 +50,8 @@ func (n *Node) Rivals() Set {
 		case p.Run == 0:
 			return true
 		case f.charters[c].Stage == record.Blank: // It echoes nothing, so what was under way must have had time to come.
-			return n.gossip.links[c].heardAt-stream.Promise < f.latestAt
+			heardAt := n.gossip.links[c].heardAt
+			return heardAt-stream.Promise < f.latestAt || n.now-heardAt > stream.Promise/2 // It may have joined the other since.
 		default:
 			return n.me.Opinion.Gone.Has(c) || p.Echo[n.view.Self] <= f.latestAt
 		}

@@ -130,3 +130,23 @@ func TestNoCoreDisputesAFormatThatHasAddedCoresOfItsOwn(t *testing.T) {
 		g.awaitWaiting(2, ended)
 	})
 }
+
+func TestAFounderThatWasEmptyAndHasFallenSilentAllowsNoAppeal(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0, 1, 2)
+		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
+		g.awaitReady(0)
+		g.cores[1] = g.startAdded(1)
+		g.awaitWaiting(1, disputed)
+		g.stop(0)
+		g.startFounder(emptied)
+		g.awaitWaiting(1, "and added-2 may hold it")
+		time.Sleep(2 * stream.Promise)
+		g.stop(0)
+		time.Sleep(2 * stream.Promise)
+		g.cores[2] = g.startAdded(2)
+		time.Sleep(2 * stream.Promise)
+		g.awaitWaiting(1, "core-1 may hold it")
+	})
+}

@@ -61,14 +61,16 @@ func (g grown) seat(i int) {
 	g.must(g.cores[0].Decide(g.ctx, facts.Reseat{Cores: list}))
 }
 
-func (g grown) startAdded(i int) *core.Core {
+func (g grown) startAdded(i int) *core.Core { return g.startAddedRetaining(i, store.Retention{}) }
+
+func (g grown) startAddedRetaining(i int, retain store.Retention) *core.Core {
 	file, err := g.authority.Issue(identity.Request{Name: fmt.Sprint("added-", i), Role: identity.Core, Seat: identity.Seat{Place: record.Core(i), Ticket: uint64(i)}})
 	g.must(err)
 	credentials, err := identity.Parse(file)
 	g.must(err)
 	started, err := core.Start(g.ctx, core.Config{
 		Node:  node.Config{Credentials: credentials, Advertise: g.addresses[i], Network: g.net, DataDir: g.t.TempDir()},
-		Cores: g.addresses, DataDir: dataDir, MarkDir: markDir, FS: g.disks[i],
+		Cores: g.addresses, DataDir: dataDir, MarkDir: markDir, FS: g.disks[i], Retain: retain,
 	})
 	g.must(err)
 	return started

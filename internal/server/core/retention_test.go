@@ -234,7 +234,7 @@ func TestARetentionWaitsForANamedSubscriptionWithoutASnapshot(t *testing.T) {
 			g := grown{cluster: c}
 			g.seat(3)
 			c.disks[3].SetCapacity(100 << 20)
-			c.cores = append(c.cores, g.startAdded(3))
+			c.cores = append(c.cores, g.startAddedRetaining(3, store.Retention{Age: 2 * time.Second}))
 		},
 		"until it is retired, though no core recalls its place": func(c *cluster, depot *tidewater.Receiver, d *dispatcher) {
 			d.stop()
