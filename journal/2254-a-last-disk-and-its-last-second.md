@@ -8,7 +8,8 @@ after the last note was restored without a question.
 **Fix.** Entry 1801 held that only a second sync for each vote could close the gap. But no sync is needed to know *whether* the note is exact.
 
 - Each append writes its end into `reached`, without a sync. During the same boot that is exact, and a stop syncs it.
-- The note names the boot while the core runs. After a crash of the machine it proves nothing, so `backup` and `restore` ask. So they do if it is unreadable.
+- The note names the boot while the core runs. After a crash of the machine it proves nothing, so `backup` and `restore` ask. So they do if it is unreadable or, from format 6 on,
+  missing (`TestADiskOfFormat6WithoutItsNoteTakesConsent`, after an independent test).
 - A start keeps that doubt, and that of a short log, until the core is sure. Otherwise the start after a power cut would wipe the evidence.
 
 **Weighed.** Asking after every unclean end would ask after each `kill`, and teach people to say yes. The mark is exact too, but the offline

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func (r *rig) lastSegment() string { return slices.Max(r.files("/data", ".log")) }
@@ -142,4 +144,14 @@ func TestASourceFromBeforeATrimAtACheckpointIsNoDamage(t *testing.T) {
 	r.grow(1)
 	r.trim(13)
 	r.restores(13, 15, whole, "/backup", "/data")
+}
+
+func TestADiskOfFormat6WithoutItsNoteTakesConsent(t *testing.T) {
+	r := newRig(t)
+	r.move(facts.Finalize{Format: stream.Format6})
+	r.grow(1)
+	r.must(r.log.NoteReach())
+	r.restores(1, 3, whole, "/data")
+	r.must(r.fs.Remove("/data/reached"))
+	r.refuses("the file reached", whole, "/data")
 }

@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // reachedName holds: log id 8 | the last index 8 | position 24 | boot 8 | doubted 1 | checksum 4.
@@ -108,11 +109,12 @@ func (l *Log) loadReached() {
 }
 
 // doubtEnd says why a note does not prove that a log which was loaded has all that its core has stored.
-// Without a note of that log, as from an earlier release, there is nothing to go by.
+// Up to format 5 the core may have written none, and there is then nothing to go by.
 func (l *Log) doubtEnd(n reachNote) error {
+	owed := l.last.Format >= stream.Format6 && l.meta.epoch().Number > 0
 	switch end := l.w.synced; {
-	case n.spoiled:
-		return fmt.Errorf("the file %s cannot be read, so nothing proves where its core's log ended", reachedName)
+	case n.spoiled || owed && n.logID != l.meta.logID:
+		return fmt.Errorf("the file %s is missing or cannot be read, so nothing proves where its core's log ended", reachedName)
 	case n.logID != l.meta.logID:
 		return nil
 	case end.segment <= n.at.segment && !end.reaches(n.at):
