@@ -37,5 +37,5 @@ core now counts only while it is heard. It left one thing: a receiver of v0.4.0 
 **Tests.** `core/dispute_test.go`, and `TestAnAppealTakesACoreAndYieldsToALaterHistory`. The marked test wanted the added cores ready beside the
 formatted founder, which would be two live histories. Its successor wants them to wait, and then to serve every command.
 
-**Cost.** Commits pause from such a word until all cores have answered. A dispute is not stored, so a restarted core goes on until it is told again;
-the founder tells it at the first connection. The second case goes by the epochs' clocks.
+**Cost.** Commits pause from such a word until all cores have answered. The word is stored within 250 ms, in `dispute.pem`. At first it was not, so cores that
+restarted while the founder was down went on. The second case goes by the epochs' clocks.

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -148,5 +149,26 @@ func TestAFounderThatWasEmptyAndHasFallenSilentAllowsNoAppeal(t *testing.T) {
 		g.cores[2] = g.startAdded(2)
 		time.Sleep(2 * stream.Promise)
 		g.awaitWaiting(1, "core-1 may hold it")
+	})
+}
+
+func TestADisputeOutlastsARestart(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := grown{cluster: newCluster(t, 1)} // It has no client, which would pass the word on.
+		g.seat(1)
+		g.cores = append(g.cores, g.startAdded(1))
+		g.awaitReady(1)
+		g.awaitStored(1)
+		g.stop(0, 1)
+		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
+		g.awaitReady(0)
+		g.cores[1] = g.startAdded(1)
+		g.awaitWaiting(1, disputed)
+		g.stop(0, 1)
+		g.cores[1] = g.startAdded(1)
+		time.Sleep(stream.Promise)
+		if waiting := g.cores[1].Status().GetWaitingFor(); !strings.Contains(waiting, disputed) {
+			t.Errorf("the core waits for %q", waiting)
+		}
 	})
 }

@@ -27,6 +27,7 @@ func (c *Core) mountHistory() {
 	c.node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
 	c.node.OnHistory(c.hearHistory)
 	c.node.OnRevocation(func() { c.tellHistory(c.log.Charter()) }) // That of the last signer voids its word.
+	c.recallDispute()
 	c.hearHistory()
 	c.tellHistory(c.log.Charter())
 }
@@ -62,12 +63,27 @@ func (c *Core) tellAppeal(charter record.Charter, appeal record.Appeal) {
 	}
 }
 
-// settleDisputes signs an appeal whenever one is due.
+// recallDispute keeps a restart from ending a dispute.
+func (c *Core) recallDispute() {
+	word, err := c.log.Dispute()
+	if err := errors.Join(err, c.node.LearnHistory(word)); err != nil {
+		c.node.Logger().Warn("cannot use the saved word of another history, so it must come from other nodes", "error", err)
+	}
+}
+
+// settleDisputes stores the word that the core disputes, and signs an appeal whenever one is due.
 func (c *Core) settleDisputes(ctx context.Context) {
-	for wake.After(ctx, houseEvery) == nil {
+	var kept record.History
+	for ctx.Err() == nil {
+		_ = wake.After(ctx, houseEvery) // A core that stops has a last turn.
+		latest := c.node.Credentials().History()
 		c.mu.Lock()
 		appeal, due := c.machine.Appeal()
+		matters := c.machine.Disputed() || latest.Appeal != record.Appeal{}
 		c.mu.Unlock()
+		if matters && latest != kept && c.log.KeepDispute(identity.HistoryPEM(latest)) == nil { // or the next turn does
+			kept = latest
+		}
 		if due {
 			c.announce(slog.LevelWarn, "no core holds the later history that a node has told of, so this one goes on")
 			c.tellAppeal(c.log.Charter(), appeal)
