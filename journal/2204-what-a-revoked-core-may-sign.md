@@ -9,14 +9,16 @@ place of the true archive. `verify` and `export` took it, with credentials that 
 time. If it meets a command first, it refuses. `restore` asks instead, as that may be the last copy. The commands also learn
 the revocations of the authority's folder, `restore` those of the archive, and `verify --cores` those of the cluster.
 
-Refusing every run that is later than its signer's revocation was weighed. But a spare's revocation, and that of
-`revoke --keep-latest`, bear a date from before they take effect. Sound archives would have failed for good. Now they fail only if no
-writer has added to that history since, which none does once it is undone.
+A spare's revocation, and that of `revoke --keep-latest`, bear a date from long before they take effect. The first version took
+that date too, and refused sound archives ([2208](2208-what-a-test-of-these-fixes-found.md)). Now only a revocation that
+tells when it was made counts here. It does so by ending on a whole millisecond, since no field can be added. If the admin machine's
+clock is behind, a sound archive may still be refused until its writer next runs.
 
 **What stays open.** A block's time is the signer's word, so a forger can set a clock back. Offline, nothing tells that from an
 archive which the core signed before its removal, and which then ended: the revocation is the same in both cases. A fix needs a
 cryptographic hash over the log, which the authority signs into each revocation of a core. That changes the hot path, and
-revocations, which no format may change. Test, expected to fail: `TestAnArchiveThatARevokedCoreHasDatedBackIsRefused`.
+revocations, which no format may change. A second reading, by a model, names a writer's countersignature as a fix left to try.
+Test, expected to fail: `TestAnArchiveThatARevokedCoreHasDatedBackIsRefused`.
 
 **Cost.** One more run is read when an archive is opened with credentials that have any revocation.
 

@@ -16,12 +16,12 @@ Now a call that is repeated within a second waits for the same question, and the
 a refusal now takes without a writer. A store that hangs for the command itself still delays a trim by a minute.
 Test: `TestATrimWaitsForAWriterWhoseStoreIsSlow`.
 
-**After `revoke --keep-latest`, a sound archive was said to be signed after a revocation.** The refusal was foreseen
-([2204](2204-what-a-revoked-core-may-sign.md)), but its words were untrue, and are changed. It stays, since a revocation does not say
-when it was made, and this very command is the remedy for a stolen key.
-Test, expected to fail: `TestAnArchiveThatEndsDuringAChangeOfKeysPasses`.
+**After `revoke --keep-latest`, a sound archive was said to be signed after a revocation.** I had foreseen that, and wrongly thought
+that the next run of a writer would always end it: none adds to an undone history. Such a revocation now proves nothing about an
+archive ([2204](2204-what-a-revoked-core-may-sign.md)), which widens the known issue.
+Test: `TestAnArchiveThatEndsDuringAChangeOfKeysPasses`.
 
 **With two archives, the first one's look may be old when the second answers.** If the first store is put back meanwhile, it lacks
-commands for good. This stays. Without the second archive the cores would have deleted those commands at that look, so the first is
+commands for good. This stays open (`TestNoOldLookAtOneOfTwoArchivesLicensesADeletion`). Without the second archive the cores would have deleted those commands at that look, so the first is
 no worse off than alone, and the second has them. Looks that lapse would only narrow a window that no design closes. And they
 would fill the disks of every cluster whose two writers run at different hours.

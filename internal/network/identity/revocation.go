@@ -43,6 +43,18 @@ func (r Revocation) appendPEM(b []byte) []byte {
 // PEM returns the revocation as it is stored and sent.
 func (r Revocation) PEM() []byte { return r.appendPEM(nil) }
 
+// EffectiveAt returns the time up to which to revoke, if that is to take effect at t. It is a whole millisecond, and so
+// differs from that of a revocation which spares a file: one nanosecond before its issue, however long ago.
+func EffectiveAt(t time.Time) time.Time {
+	return t.Add(time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
+// Effective returns when the revocation was to take effect, if it tells.
+func (r Revocation) Effective() (_ time.Time, known bool) {
+	upTo := time.Unix(0, r.UpTo)
+	return upTo, upTo.Equal(EffectiveAt(upTo))
+}
+
 func (r Revocation) voids(p Peer) bool { return p.Issued.UnixNano() <= r.UpTo }
 
 func readRevocation(block []byte) (Revocation, error) {

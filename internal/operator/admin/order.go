@@ -56,10 +56,17 @@ func (f *Folder) issuedTo(name string, noted map[string]lastIssue) time.Time {
 }
 
 // revocationOf returns those of all that some names were issued so far.
-func (f *Folder) revocationOf(names ...string) (all []byte, _ error) {
+func (f *Folder) revocationOf(names ...string) ([]byte, error) { return f.revocationUpTo(0, names...) }
+
+// revocationForLater is revocationOf for a spare. It is off the millisecond, and so does not tell when it takes effect.
+func (f *Folder) revocationForLater(name string) ([]byte, error) {
+	return f.revocationUpTo(time.Nanosecond, name)
+}
+
+func (f *Folder) revocationUpTo(beyond time.Duration, names ...string) (all []byte, _ error) {
 	noted, err := f.issues()
 	for _, name := range names {
-		revocation, failure := f.Authority.Revoke(name, latest(time.Now(), f.issuedTo(name, noted)))
+		revocation, failure := f.Authority.Revoke(name, identity.EffectiveAt(latest(time.Now(), f.issuedTo(name, noted))).Add(beyond))
 		all, err = append(all, revocation...), errors.Join(err, failure)
 	}
 	return all, err

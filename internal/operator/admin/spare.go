@@ -38,7 +38,7 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	if err != nil {
 		return err
 	}
-	revocation, err := f.revocationOf(request.Name)
+	revocation, err := f.revocationForLater(request.Name)
 	if err != nil {
 		return err
 	}

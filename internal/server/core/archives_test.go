@@ -598,24 +598,31 @@ func TestUndoneCommandsInAnArchiveDoNotPassForThoseInTheirPlace(t *testing.T) {
 	})
 }
 
+func (c *cluster) archiveFar(objects archive.Store) {
+	c.t.Helper()
+	w := c.archiver(objects)
+	w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/far", Name: "far"}
+	_, err := w.Once(c.ctx)
+	c.must(err)
+}
+
+// confirmOnlyOneOf leaves a retention waiting for a look at the far archive, a minute after that at the near one.
+func (c *cluster) confirmOnlyOneOf(near, far archive.Store) {
+	c.submitApart(c.dial(), 6)
+	c.archiveOnce(near)
+	c.archiveFar(far)
+	c.retainOnAll(store.Retention{Age: 2 * time.Second})
+	time.Sleep(30 * time.Second)
+	c.archiveOnce(near)
+	time.Sleep(time.Minute)
+	c.check(0, 1)
+}
+
 func TestARetentionGoesOnThoughTwoArchivesWritersNeverRunAtOnce(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
-		c.submitApart(c.dial(), 6)
-		writeFar := func() {
-			w := c.archiver(far)
-			w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/far", Name: "far"}
-			_, err := w.Once(c.ctx)
-			c.must(err)
-		}
-		c.archiveOnce(near)
-		writeFar()
-		c.retainOnAll(store.Retention{Age: 2 * time.Second})
-		time.Sleep(30 * time.Second)
-		c.archiveOnce(near)
-		time.Sleep(time.Minute)
-		c.check(0, 1)
-		writeFar()
+		c.confirmOnlyOneOf(near, far)
+		c.archiveFar(far)
 		c.awaitOldest(0, 6)
 	})
 }
@@ -792,4 +799,52 @@ func TestATrimWaitsForAWriterWhoseStoreIsSlow(t *testing.T) {
 		defer objects.Before(nil)
 		c.must(c.trimBeside(new(archivetest.Store), 3))
 	})
+}
+
+// wrongExpiry is for a cluster whose registered archive lacks its first command.
+func (c *cluster) wrongExpiry() error {
+	time.Sleep(5 * time.Second)
+	if c.cores[0].Status().GetOldestIndex() > 1 {
+		return errors.New("the retention has deleted what a registered archive lacks")
+	}
+	return nil
+}
+
+func TestNoOldLookAtOneOfTwoArchivesLicensesADeletion(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
+		c.confirmOnlyOneOf(near, far)
+		near.SetObjects(nil)
+		c.archiveFar(far)
+		failure = c.wrongExpiry()
+	})
+	knownbug.Always(t, "A retention can delete what one of two archives has lost", failure)
+}
+
+// clone is a store that has the stamps of another.
+type clone struct {
+	archive.Store
+	original archive.Store
+}
+
+func (c clone) Stamp(ctx context.Context, name string) (string, error) {
+	return c.original.Stamp(ctx, name)
+}
+
+func TestACloneOfAnArchivesVolumeReleasesNoCommands(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(original)
+		c.submitApart(c.dial(), 6)
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		time.Sleep(30 * time.Second)
+		writer := c.archiver(clone{copyOf(original), original})
+		cores := remote.New(c.ctx, c.authority.Credentials(identity.Operator, "other"), c.net, c.addresses)
+		writer.Source, writer.Registry = cores, &remote.Registry{Cluster: cores, Location: "s3://history"}
+		_, _ = writer.Once(c.ctx) // It may refuse.
+		failure = c.wrongExpiry()
+	})
+	knownbug.Always(t, "A clone of an archive's volume passes for the original", failure)
 }

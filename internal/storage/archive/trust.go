@@ -2,7 +2,7 @@ package archive
 
 // A removal revokes a core, and what that core has signed in its time must stay good. So a revoked signer counts for
 // commands from before its revocation, and for those after which a core in good standing has gone on. The latter is
-// needed since a revocation may reach the cores long after its date.
+// needed since a revocation may reach the cores after its date.
 
 import (
 	"bytes"
@@ -24,8 +24,8 @@ type RevokedError struct {
 }
 
 func (e *RevokedError) Error() string {
-	return fmt.Sprintf("the archive's end may be forged: its command %d, of %s, is signed only with credentials of %s that are "+
-		"revoked, and were revoked or replaced before then. Run 'tidewater archive', so that a core in good standing signs its "+
+	return fmt.Sprintf("the archive's end may be forged: its command %d, of %s, is signed only by %s, whose revocation "+
+		"bears an earlier date. Run 'tidewater archive', so that a core in good standing signs its "+
 		"end. If no cluster writes it any more and you trust the store, read it without credentials",
 		e.Last.NextIndex()-1, e.Last.Time.UTC().Format(time.RFC3339), e.Core)
 }
@@ -67,12 +67,12 @@ func (p part) checkLastSigners(ctx context.Context, credentials *identity.Creden
 }
 
 func (r run) checkSigner(credentials *identity.Credentials) (vouched bool, _ error) {
-	if credentials.CheckRevoked(r.signer) == nil {
+	revoked, dated := credentials.RevocationsByName()[identity.FoldName(r.signer.Name)].Effective()
+	if !dated || credentials.CheckRevoked(r.signer) == nil {
 		return true, nil
 	}
-	revoked := stream.TimeOf(time.Unix(0, credentials.RevocationsByName()[identity.FoldName(r.signer.Name)].UpTo))
 	for _, block := range slices.Backward(r.blocks) {
-		if block.Time <= revoked {
+		if block.Time <= stream.TimeOf(revoked) {
 			return true, nil
 		}
 		if block.Count > 0 {

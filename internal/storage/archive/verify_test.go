@@ -193,7 +193,7 @@ func TestARepairReachesBackBeforeARestore(t *testing.T) {
 // revokeCore returns credentials by which the bed's core is revoked, so long after the log's last block.
 func (b *bed) revokeCore(after time.Duration) *identity.Credentials {
 	reader := b.cluster.Credentials(identity.Client, "reader")
-	must(reader.AddRevocations(must(b.cluster.Revoke("core-1", b.log.Last().Time.UTC().Add(after)))(b)))(b)
+	must(reader.AddRevocations(must(b.cluster.Revoke("core-1", identity.EffectiveAt(b.log.Last().Time.UTC()).Add(after)))(b)))(b)
 	return reader
 }
 
@@ -229,13 +229,14 @@ func TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused(t *testing.T) {
 }
 
 func TestAnArchiveThatEndsDuringAChangeOfKeysPasses(t *testing.T) {
-	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		b := newFullBed(t)
 		b.write()
-		failure = b.history().Trust(t.Context(), b.revokeCore(-time.Minute)) // It spares a file that was issued then.
+		reader := b.revokeCore(-time.Minute - time.Nanosecond) // It spares a file that was issued then.
+		if err := b.history().Trust(t.Context(), reader); err != nil {
+			t.Error(err)
+		}
 	})
-	knownbug.Always(t, "An archive that ends during a change of a core's key is not trusted", failure)
 }
 
 func TestAnArchiveThatARevokedCoreHasDatedBackIsRefused(t *testing.T) {
