@@ -165,3 +165,26 @@ func TestUplinksThatNarrowTwentyfoldMakeNobodyLate(t *testing.T) {
 	expectOnTime(t, &calm, fleet.Options{})
 	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, fleet.Options{}, 2600)
 }
+
+// onSharedHosts puts 32 receivers on each host, as in the runs on many machines, where some time was stolen too.
+func onSharedHosts(s *scenario.Scenario, processors float64) fleet.Options {
+	s.SharedLines = []scenario.SharedLine{{Who: &scenario.Selector{Role: scenario.ReceiverRole}, Nodes: 32}}
+	stalls := fleet.Stalls{For: 20 * time.Millisecond, Every: 200 * time.Millisecond}
+	return fleet.Options{Noise: time.Millisecond, HostProcessors: processors, Stalls: stalls}
+}
+
+// Commands of 144 bytes make the stream as large as the real one.
+func TestAHerdOnNearlyFullLinesIsOnTime(t *testing.T) {
+	t.Parallel()
+	s := shortened(t, "fleet-herd", 160, 9*time.Second)
+	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 44, 0, 144
+	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, onSharedHosts(s, 2.2), 2600)
+}
+
+// With 2.2 processors for each host, the worst wait is 0.7 s.
+func TestACrowdThatReturnsToSharedHostsMakesNobodyLate(t *testing.T) {
+	t.Parallel()
+	s := parse(t, westernCrowd)
+	s.Seed = 3
+	expectLate(t, "Receivers on busy machines are late", s, onSharedHosts(s, 1.6), 4200)
+}
