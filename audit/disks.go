@@ -20,8 +20,12 @@ import (
 // Random tuning may keep that from happening for as long as it lasts.
 func (n *nemesis) allVote() bool {
 	await(n.load.ctx, time.Until(n.randomUntil), func() bool { return n.notVoting() == nil })
-	n.whole = n.load.eventually(fmt.Sprintf("the cores' recovery before %q", n.kind), n.notVoting)
-	return n.whole
+	n.unsure, n.known = nil, n.load.eventually(fmt.Sprintf("the cores' recovery before %q", n.kind), n.notVoting)
+	return n.known
+}
+
+func (n *nemesis) unsureCores() []string {
+	return slices.DeleteFunc(slices.Clone(n.cores), func(core string) bool { return n.load.api.status(n.load.ctx, core).Agreement.Voting })
 }
 
 func (n *nemesis) notVoting() error {

@@ -43,7 +43,7 @@ func (n *nemesis) restoreFromArchive(rounds int) {
 		stopLoad := d.startLoad()
 		for range 3 {
 			fault := pick(n.random, coreFaults)
-			n.kind, n.whole = fault.kind, n.notVoting() == nil
+			n.kind, n.unsure, n.known = fault.kind, n.unsureCores(), true
 			fault.do(n)
 		}
 		n.allVote()

@@ -21,8 +21,9 @@ type nemesis struct {
 	longest time.Duration
 	// kind names the fault in progress.
 	kind string
-	// whole is whether all cores voted when it began. It is kept only if ofCores is set.
-	whole, ofCores bool
+	// unsure are the cores that did not vote when it began, if that is known. run asks only if ofCores is set.
+	unsure         []string
+	known, ofCores bool
 }
 
 // A fault leaves every node running and every link whole.
@@ -79,7 +80,9 @@ func (n *nemesis) run(faults []fault, each bool, more func() bool) {
 		if each && i < len(faults) {
 			f = faults[i]
 		}
-		n.kind, n.whole = f.kind, n.ofCores && n.notVoting() == nil
+		if n.kind, n.known = f.kind, n.ofCores; n.known {
+			n.unsure = n.unsureCores()
+		}
 		f.do(n)
 		n.progress()
 	}
@@ -109,7 +112,8 @@ func (n *nemesis) hold(f history.Fault) {
 	f.Kind, f.From = n.kind, now()
 	log.Printf("%s %v", f.Kind, f.Excused)
 	sleep(n.load.ctx, n.longest/4+upTo(n.random, n.longest*3/4))
-	if n.whole && !f.Stalls && !n.load.quiet.Load() && time.Now().After(n.randomUntil) {
+	voters := without(without(n.cores, n.unsure), f.Excused)
+	if n.known && (len(n.unsure) == 0 || len(voters) > n.few()) && !f.Stalls && !n.load.quiet.Load() && time.Now().After(n.randomUntil) {
 		n.load.within(fmt.Sprintf("a commit during %q of %v", f.Kind, f.Excused), func() { n.load.submitOne() })
 	}
 	f.To = now()

@@ -29,7 +29,7 @@ func (n *nemesis) restore(ctx context.Context) error {
 	w.parent, w.kept, w.revoked, w.users = w.epoch.Load(), w.record.Kept, old.revoked, old.users
 	_, w.keptEpoch = old.epochs.upTo(max(w.kept, 1))
 	w.commands.Store(old.commands.Load())
-	n.load, n.kind, n.whole = w, "restore", false
+	n.load, n.kind, n.known = w, "restore", false
 
 	w.startFollowers()
 	random := rand.New(rand.NewPCG(n.random.Uint64(), 0))

@@ -91,10 +91,12 @@ func TestNoRetentionPassesASnapshotWhileACoreThatForbidsItIsAway(t *testing.T) {
 func TestNoIndexIsCalledTrimmedWhileACoreKeepsIt(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := uneven(t, 0, 1)
-		_, err := c.first(c.subscriber(c.addresses...).Reader, tidewater.From(1))
-		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); !trimmed {
-			c.must(err)
+		failures := c.readFirstAcrossRestart(2)
+		for _, err := range failures {
+			if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); !trimmed {
+				c.must(err)
+			}
 		}
-		knownbug.Always(t, "No reader gets a leftover from before v0.4.0", err)
+		knownbug.Always(t, "No reader gets a leftover from before v0.4.0", errors.Join(failures...))
 	})
 }

@@ -142,3 +142,29 @@ func testARefillRebuildsALostBlockFromSlotsInMemory(t *testing.T) {
 	c.awaitReady(2)
 	c.awaitOnDisk(2, 1)
 }
+
+func TestALostBlockEndsNoHopeForTheRestOfItsFile(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client := c.dial()
+		for index := range 6 {
+			c.submit(client, 1, 77+index)
+			c.check(2, uint64(index+1)) // It is in a block before the next.
+		}
+		for i := range c.cores {
+			c.awaitStored(i)
+		}
+		c.restartAll()
+		for i := range 2 {
+			c.spoilCommand(i, 3, false)
+		}
+		c.deleteFiles(2, isFirstSegment)
+		if c.hasStored(2, 5) {
+			t.Fatal("the commands were in another file")
+		}
+		for _, index := range []uint64{1, 2, 4, 5, 6} {
+			c.await(2, "it has the others back", func(*v1.NodeStatus) bool { return c.hasStored(2, index) })
+		}
+		c.checkAroundThird(2)
+	})
+}

@@ -55,27 +55,27 @@ func (c *cluster) wantOldest(from tidewater.Reader, oldest uint64) {
 	}
 }
 
+// readFirstAcrossRestart has a subscriber read index 1. Then another and a receiver do, while
+// the cores that keep it stop and the first of those starts again. It returns what each has got.
+func (c *cluster) readFirstAcrossRestart(keepers ...int) []error {
+	results := make(chan error, 3)
+	read := func(from tidewater.Reader) {
+		_, err := c.first(from, tidewater.From(1))
+		results <- err
+	}
+	read(c.subscriber(c.addresses...).Reader)
+	c.stop(keepers...)
+	go read(c.subscriber(c.addresses...).Reader)
+	go read(c.receiver().Reader)
+	time.Sleep(2 * stream.Promise) // A wrong answer would come within this.
+	c.start(keepers[0])
+	return []error{<-results, <-results, <-results}
+}
+
 func TestNoIndexIsCalledTrimmedWhileMostCoresKeepIt(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := uneven(t, 0)
-		readFirst := func(from tidewater.Reader) error {
-			_, err := c.first(from, tidewater.From(1))
-			return err
-		}
-		c.must(readFirst(c.subscriber(c.addresses...).Reader))
-		c.stop(1, 2)
-		readers := []tidewater.Reader{c.subscriber(c.addresses...).Reader, c.receiver().Reader}
-		results := make(chan error, len(readers))
-		for _, r := range readers {
-			go func() { results <- readFirst(r) }()
-		}
-		time.Sleep(2 * stream.Promise) // A wrong answer would come within this.
-		c.start(2)
-		for range readers {
-			if err := <-results; err != nil {
-				t.Errorf("while the cores that keep it restarted: %v", err)
-			}
-		}
+		c.must(errors.Join(c.readFirstAcrossRestart(2, 1)...))
 	})
 }
 
