@@ -42,7 +42,7 @@ type Core struct {
 	Recall func(from sequencer.Origin, first uint64, count int) []sequencer.Outcome
 	// Sessions is sequencer.Sequencer.Sessions.
 	Sessions func(owner sequencer.Holder) []sequencer.Session
-	// ReadBlock is the log's, and starts a repair if it meets damage.
+	// ReadBlock is the log's, and starts a repair if it meets damage. It returns ErrComing while that may succeed.
 	ReadBlock func(number uint64) (stream.Block, error)
 }
 

@@ -15,6 +15,9 @@ const (
 	mostRereads = 300
 )
 
+// ErrComing says that a block is in a hole which another core may fill.
+var ErrComing = errors.New("the block has yet to come from another core")
+
 // search has the log searched for repeats that the core's cache could not answer. A holder
 // has one search at a time, and what a client misses meanwhile is joined into its next.
 func (in *Intake) search(holder sequencer.Holder, miss sequencer.Outcome) {
@@ -55,6 +58,9 @@ func (in *Intake) runSearches(holder sequencer.Holder) {
 func (in *Intake) readPatiently(number uint64) (stream.Block, error) {
 	for tries := 0; !in.isClosed(); tries++ {
 		block, err := in.core.ReadBlock(number)
+		if errors.Is(err, ErrComing) {
+			tries = 0
+		}
 		if err == nil || errors.Is(err, store.ErrTrimmed) || tries == mostRereads {
 			return block, err
 		}

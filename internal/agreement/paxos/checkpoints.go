@@ -2,6 +2,7 @@ package paxos
 
 // A start reads no block before its checkpoint, and claims them all. If this core alone had cut one of those, and its disk
 // spoiled that, the others would have to leap over commands that their votes still hold. So a checkpoint waits for a quorum.
+// That is counted as votes are, since skip.go rests on it.
 
 import "tidewater.example/tidewater/internal/agreement/record"
 
@@ -22,9 +23,13 @@ func (n *Node) releaseCheckpoints() {
 		checkpoint := n.disk.checkpoints[0]
 		block := checkpoint.Header.Number
 		stored := n.view.Others().Where(func(c record.Core) bool {
-			return n.view.Peers[c].LastBlock >= block+n.view.Peers[c].UnsyncedBlocks
+			p := &n.view.Peers[c]
+			return p.LastBlock >= block+p.UnsyncedBlocks && p.Sure && n.current(&p.Status)
 		})
-		if n.seq.Last().Number < block+n.me.UnsyncedBlocks || !n.view.Quorum(stored|Only(n.view.Self)) {
+		if n.me.Sure {
+			stored |= Only(n.view.Self)
+		}
+		if n.seq.Last().Number < block+n.me.UnsyncedBlocks || !n.view.Quorum(stored) {
 			return
 		}
 		n.out.Checkpoints, n.disk.checkpoints = append(n.out.Checkpoints, checkpoint), n.disk.checkpoints[1:]

@@ -29,6 +29,8 @@ const (
 	// is seen to end promptly, and an idle year adds only three million blocks.
 	idleShare                  = 16
 	minIdleEvery, maxIdleEvery = time.Second, 10 * time.Second
+	// A hung disk shows only at a write, and a core that is set aside must be back before the last witness fails.
+	asideIdleEvery = stream.Promise / 8
 )
 
 // SetClock reports the core's wall clock, which may be wrong and may jump.
@@ -117,6 +119,9 @@ func (n *Node) proposeTime() {
 	// If all cores stop, the time since the last block is lost to leases. So that this is
 	// at most half of any term, a new leader's first blocks come at distances that double.
 	every = min(every, max(n.lead.sealedAt-n.lead.wonAt, maxPlanEvery))
+	if n.view.Aside != 0 {
+		every = min(every, asideIdleEvery)
+	}
 	if n.me.Proposed <= n.me.Applied && n.due(max(n.lead.sealedAt, n.lead.busyAt), every) {
 		n.proposeNew(record.Value{Seal: true})
 	}

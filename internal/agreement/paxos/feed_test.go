@@ -115,3 +115,5 @@ func TestAFeedKeepsItsPaceWithinABound(t *testing.T) {
 		}
 	}
 }
+
+func (evenLog) Checkpoints() []uint64 { return nil }

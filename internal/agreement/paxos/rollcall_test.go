@@ -9,8 +9,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// offerLeaps has core 1 answer each request for a leap with a checkpoint at its last block.
-func (s *script) offerLeaps() {
+// lastCheckpoint returns one at core 1's last block.
+func (s *script) lastCheckpoint() paxos.Base {
 	cuts := s.cores[1].cuts
 	last := cuts[len(cuts)-1].Header
 	read := func(number uint64) (stream.Block, error) { return cuts[number-1], nil }
@@ -19,7 +19,12 @@ func (s *script) offerLeaps() {
 		s.t.Fatal(err)
 	}
 	table := seq.Table()
-	base := paxos.Base{Header: last, Oldest: cuts[0].Header, Total: len(table), Piece: table}
+	return paxos.Base{Header: last, Oldest: cuts[0].Header, Total: len(table), Piece: table}
+}
+
+// offerLeaps has core 1 answer each request for a leap with that.
+func (s *script) offerLeaps() {
+	base := s.lastCheckpoint()
 	s.loses = func(to record.Core, m paxos.Message) bool {
 		if request, ok := m.(paxos.FetchBlocks); ok && to == 1 && request.Leap {
 			s.deliver(1, 2, base)

@@ -1,14 +1,30 @@
 package core
 
-// What readers are told of a hole that no core can fill.
+// What readers are told of a hole.
 
 import (
 	"context"
 	"errors"
 
+	"tidewater.example/tidewater/internal/agreement/intake"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
 )
+
+// readForSearch keeps a repeat from being called expired while its block may come.
+func (c *Core) readForSearch(number uint64) (stream.Block, error) {
+	block, err := c.log.ReadBlock(number)
+	if !errors.Is(err, store.ErrDamaged) {
+		return block, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.machine.Filling() {
+		return block, intake.ErrComing
+	}
+	return block, err
+}
 
 // noteWanted takes the error that a reader has met. It never blocks.
 func (c *Core) noteWanted(err error) {

@@ -28,15 +28,19 @@ func (n cutNetwork) Dial(ctx context.Context, address string) (net.Conn, error) 
 	if toFirst := strings.Contains(address, ".1:"); err != nil || !n.first && !toFirst {
 		return conn, err
 	}
-	near, far := net.Pipe()
-	go n.carry(conn, far)
-	go n.carry(far, conn)
-	return near, nil
+	// What was sent during a cut arrives once that ends, as it may in a network.
+	return holdUp(conn, 1024, func(int) { n.cut.Pass() }), nil
 }
 
-// carry delivers what was sent during a cut once that ends, as a network may.
-func (n cutNetwork) carry(to, from net.Conn) {
-	sent := make(chan []byte, 1024)
+// holdUp returns a connection that queues so many writes each way, and delivers each after a wait.
+func holdUp(conn net.Conn, writes int, wait func(bytes int)) net.Conn {
+	near, far := net.Pipe()
+	go carry(conn, far, make(chan []byte, writes), wait)
+	go carry(far, conn, make(chan []byte, writes), wait)
+	return near
+}
+
+func carry(to, from net.Conn, sent chan []byte, wait func(bytes int)) {
 	go func() {
 		defer close(sent)
 		for {
@@ -49,7 +53,7 @@ func (n cutNetwork) carry(to, from net.Conn) {
 		}
 	}()
 	for data := range sent {
-		n.cut.Pass()
+		wait(len(data))
 		_, _ = to.Write(data)
 	}
 	_ = to.Close()

@@ -124,16 +124,21 @@ func (k *Keeper) ServePeer(w http.ResponseWriter, asked *http.Request) {
 	}
 }
 
-// awaitMotions waits until the core's disk has the block of the motion with a number. It gives up in time,
-// since a core that has been removed never gets there, and need not know that it was.
+// awaitMotions waits until the core's disk has the block of the motion with a number. It gives up once its log
+// stands still, since a core that has been removed never gets there, and need not know that it was.
 func (k *Keeper) awaitMotions(ctx context.Context, count uint64) error {
-	ctx, cancel := k.Tasks.WithTimeout(ctx, patience, nil)
-	defer cancel()
-	err := k.await(ctx, func() bool { return k.docket().Count >= count })
-	if err != nil {
-		return errBehind
+	for {
+		before := k.Log.Last().Number
+		waiting, cancel := k.Tasks.WithTimeout(ctx, patience, nil)
+		err := k.await(waiting, func() bool { return k.docket().Count >= count })
+		cancel()
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil || k.Log.Last().Number <= before:
+			return errBehind
+		}
 	}
-	return nil
 }
 
 // await waits for a condition.

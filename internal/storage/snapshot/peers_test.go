@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/task"
+	"tidewater.example/tidewater/internal/storage/store"
 )
 
 // A publisher's core waits for every answer that could make its majority, also that of a core which has been removed.
 func TestACoreAnswersWhetherOrNotItCatchesUp(t *testing.T) {
 	for reached, want := range map[uint64]error{6: errBehind, 7: nil} {
 		synctest.Test(t, func(t *testing.T) {
-			k := &Keeper{Config: Config{Tasks: task.System}, inventory: &Inventory{}}
+			k := &Keeper{Config: Config{Tasks: task.System, Log: &store.Log{}}, inventory: &Inventory{}}
 			answered := make(chan error, 1)
 			go func() { answered <- k.awaitMotions(t.Context(), 7) }()
 			time.Sleep(patience - pollEvery)

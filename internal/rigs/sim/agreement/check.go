@@ -44,6 +44,8 @@ type checker struct {
 	promises map[uint64]record.Ballot
 	// rolledBack says that the cores began from copies. Only their blocks are checked then.
 	rolledBack bool
+	// ofFormers are the blocks that former machines have cut then.
+	ofFormers []stream.Block
 }
 
 type turnName struct {
@@ -58,11 +60,9 @@ type proposalName struct {
 
 // contents is what a disk holds: the stream below an index, and some batches.
 type contents struct {
-	below   uint64
-	batched map[content]bool
+	below, lastBlock uint64
+	batched          map[content]bool
 }
-
-func (c contents) has(cmd *command) bool { return cmd.index < c.below || c.batched[cmd.content] }
 
 func newChecker(w *world) checker {
 	return checker{
@@ -73,7 +73,7 @@ func newChecker(w *world) checker {
 }
 
 func (d *disk) opened(state record.State) {
-	d.contents = contents{below: state.Last.NextIndex(), batched: map[content]bool{}}
+	d.contents = contents{below: state.Last.NextIndex(), lastBlock: state.Last.Number, batched: map[content]bool{}}
 	for _, b := range state.Batches {
 		d.synced([]record.Record{b})
 	}
@@ -91,10 +91,11 @@ func (d *disk) synced(records []record.Record) {
 		case record.Accept:
 			d.noteVote(r)
 		case record.Block:
-			d.below = r.Header.NextIndex()
+			d.below, d.lastBlock = r.Header.NextIndex(), r.Header.Number
 		case record.Rebase:
-			d.below = r.Header.NextIndex()
+			d.below, d.lastBlock = r.Header.NextIndex(), r.Header.Number
 			d.core.w.result.Rebases++
+			d.core.w.check.allDurable()
 		}
 	}
 }
@@ -238,7 +239,7 @@ func (k *checker) block(c record.Core, b stream.Block) {
 	k.blocks = append(k.blocks, b)
 	for motion := range facts.Motions(b.Format, b.Body) {
 		if facts.Reseats(stream.AppendEntry(nil, motion)) {
-			k.beforeChange = b.NextIndex() - 1
+			k.beforeChange, w.motions = b.NextIndex()-1, append(w.motions, motion.Data)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -85,6 +86,8 @@ type process struct {
 	charter *record.Charter // yet to be stored
 	queued  []record.Record
 	writing []record.Record // being synced
+	// sureRebases are the blocks of the checkpoints that it took while it was sure.
+	sureRebases []uint64
 
 	feeds [record.MaxCores]paxos.Feed
 	// feedAt is when each of them is next looked at.
@@ -158,7 +161,7 @@ func (c *core) start() {
 // kill ends the process, perhaps in the middle of a write.
 func (c *core) kill() {
 	if p := c.process; p != nil {
-		c.process = nil
+		c.process, c.w.troubledAt = nil, c.w.Now()
 		close(p.killed)
 		c.disk.interrupt(p.log, p.writing)
 	}
@@ -256,6 +259,7 @@ func (p *process) poll() {
 	p.node.SetClock(p.wallClock())
 	p.steward.BeforePoll(now)
 	p.submit(now)
+	sure := p.node.View().Me().Sure
 	effects := p.node.Poll(now)
 	if effects.Err != nil {
 		p.stops(effects.Err)
@@ -263,6 +267,7 @@ func (p *process) poll() {
 	}
 	p.noteStanding()
 	p.noteMended()
+	p.noteSureRebases(effects.Records, sure)
 	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
 	w.check.effects(p.id, p.answerable(effects))
 	p.checkFacts()
@@ -300,6 +305,7 @@ func (p *process) noteStanding() {
 	if is == was {
 		return
 	}
+	p.w.troubledAt = p.w.Now()
 	if p.standing = is; p.w.options.Trace != nil {
 		p.w.tracef("%s", p.describe())
 	}
@@ -342,7 +348,12 @@ func (p *process) feedWhenReady(to record.Core) {
 
 func (p *process) reportDisk() {
 	p.checkOldest()
-	p.node.SetDisk(trim.Describe(p.log))
+	report, free := trim.Describe(p.log), int64(math.MaxInt64)
+	if p.disk.low > 0 {
+		report.Low, free = true, 0
+	}
+	p.node.SetFree(free)
+	p.node.SetDisk(report)
 }
 
 // write is group commit: what gathers during one sync goes into the next.

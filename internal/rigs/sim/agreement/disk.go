@@ -34,6 +34,15 @@ type disk struct {
 	spoiled bool
 	// unmended keeps it bad while it may have damage that the core has yet to find or to repair.
 	unmended bool
+	// skipped has all that its core ever has, and holes returns those of the last log that was opened.
+	skipped record.Holes
+	holes   func() record.Holes
+	// low counts the faults that leave it no room but for votes.
+	low int
+	// failing is true from a fault of its writes or syncs until the next start.
+	failing bool
+	// mayLack says that such a fault, or a peer's checkpoint, may have left a hole.
+	mayLack bool
 	// votes is by slot.
 	votes map[uint64][]vote
 }
@@ -97,6 +106,7 @@ func (d *disk) open() (*store.Log, record.State) {
 	if !state.Sure {
 		w.result.Recoveries++
 	}
+	d.holes, d.failing = log.Holes, false
 	d.opened(state)
 	return log, state
 }
@@ -118,10 +128,33 @@ func (d *disk) try(err error) bool {
 	return false
 }
 
+func (d *disk) slowDown() {
+	w := d.core.w
+	stall := w.lasting()
+	w.tracef("core %d's syncs take up to %v", d.core.id, stall)
+	d.stall += stall
+	w.undoAfter(w.lasting(), func() { d.stall -= stall })
+}
+
+func (d *disk) runLow() {
+	w := d.core.w
+	change := func(by int) {
+		d.low += by
+		if p := d.core.process; p != nil {
+			p.do(p.reportDisk)
+		}
+	}
+	lasting := 8*w.shape.beat + w.lasting()
+	w.tracef("core %d's disk is low for %v", d.core.id, lasting)
+	change(1)
+	w.undoAfter(lasting, func() { change(-1) })
+}
+
 // fail has the disk fill up, or fail one of the next syncs. The process may die before it
 // notices that, and what only the page cache holds may go at any time afterwards.
 func (d *disk) fail() {
 	w := d.core.w
+	d.failing, d.mayLack = true, true
 	if w.chance(0.5) {
 		d.failSync(w.rng.IntN(3), w.chance(0.5))
 		w.After(w.lasting(), d.fs.DropCaches)

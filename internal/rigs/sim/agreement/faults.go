@@ -15,7 +15,7 @@ func (w *world) unleash() {
 	kinds := []func(){
 		w.partition, w.cutLinks, w.changeWeather, w.slowLink, w.pause, w.freeze, w.bendClock, w.slowDisk, w.failDisk,
 		w.crash, w.loseDisks, w.blackout, w.trim, w.retune, w.handOver, w.ambush, w.copyAll,
-		w.changeCores, w.changeCores, w.haunt, w.setAside, w.layTrap, w.replaceSome, w.rot,
+		w.changeCores, w.changeCores, w.haunt, w.setAside, w.layTrap, w.replaceSome, w.rot, w.changeBesideBadDisks,
 	}
 	share := pick(w.rng, 0.2, 0.5, 1)
 	w.deal(append(slices.DeleteFunc(kinds, func(func()) bool { return !w.chance(share) }), w.copyDisk))
@@ -153,12 +153,7 @@ func (w *world) bendClock() {
 	w.misset(c)
 }
 
-func (w *world) slowDisk() {
-	c, stall := w.victim(), w.lasting()
-	w.tracef("core %d's syncs take up to %v", c.id, stall)
-	c.disk.stall += stall
-	w.undoAfter(w.lasting(), func() { c.disk.stall -= stall })
-}
+func (w *world) slowDisk() { w.victim().disk.slowDown() }
 
 func (w *world) failDisk() { w.victim().disk.fail() }
 

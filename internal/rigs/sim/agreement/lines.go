@@ -19,14 +19,15 @@ import (
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
-	"tidewater.example/tidewater/internal/storage/snapshot"
-	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // Nobody withdraws from the line steady or retires it, so all that it acknowledges must stand.
 const steady, fickle = "steady", "fickle"
+
+// longState has two chunks, and no byte of the second is where the first has it.
+var longState = bytes.Repeat([]byte{1, 2, 3}, stream.ChunkBytes/3+100)
 
 // lines knows what was asked and answered, and none of the rules by which motions are judged.
 type lines struct {
@@ -71,6 +72,7 @@ func (w *world) startLines() {
 				p.reportDisk()
 				p.readOffers()
 				p.evenOut()
+				p.allowSkips()
 			})
 		}
 		w.After(w.upTo(stream.Promise/4/time.Duration(len(w.cores))), chores)
@@ -82,6 +84,9 @@ func (w *world) startLines() {
 func (l *lines) publish(p *process) {
 	w := l.w
 	state := []byte{byte(w.rng.IntN(2))}
+	if state[0] == 1 && w.options.Seed%11 == 0 {
+		state = longState
+	}
 	l.lastIndex = pick(w.rng, max(l.lastIndex, 1), w.check.highestIndex, 1+w.rng.Uint64N(w.check.highestIndex+1))
 	s := stream.Snapshot{Index: l.lastIndex, Size: int64(len(state)), Hash: sha256.Sum256(state)}
 	if _, known := l.offeredAt[s]; !known {
@@ -95,14 +100,14 @@ func (p *process) publish(ctx context.Context, s stream.Snapshot, state []byte) 
 	w, unnamed, sum := p.w, s, s.Hash[:]
 	unnamed.Application = ""
 	p.publishing = append(p.publishing, unnamed)
-	epoch := p.epochOf(s.Index)
+	epoch, calm, began := p.epochOf(s.Index), p.calm(), w.Now()
 	heading := &v1.CheckRequest{Application: s.Application, Index: s.Index, Epoch: epoch}
 	_, err := p.steward.Keeper.Publish(ctx, heading, bytes.NewReader(state), &sum)
 	i := slices.Index(p.publishing, unnamed)
 	p.publishing = slices.Delete(p.publishing, i, i+1)
 	if err == nil {
 		w.After(0, func() { w.lines.acknowledged(p.id, s) })
-	} else if !explainsFailedPublication(err) && !p.namesAnotherBranch(err, s.Index, epoch) {
+	} else if !p.explainsFailedPublication(err, !calm || w.troubledAt >= began) && !p.namesAnotherBranch(err, s.Index, epoch) {
 		w.After(0, func() { w.fail(NoFailure, "core %d fails to publish %+v: %v", p.id, s, err) })
 	}
 	return err
@@ -122,14 +127,27 @@ func (p *process) epochOf(index uint64) uint64 {
 	return p.log.Epoch().NumberBefore(branch, index+1)
 }
 
-// explainsFailedPublication reports whether an error is a refusal, or comes of a fault of the disk or of other cores.
-func explainsFailedPublication(err error) bool {
-	refusals := []error{publish.ErrUnnamed, publish.ErrAhead, publish.ErrOutdated, facts.ErrUnknown}
+// calm reports whether no fault is in force, and this core is one of a quorum that votes.
+func (p *process) calm() bool {
+	w := p.w
+	well := func(c *core) bool {
+		return c.memberOf(w.list()) && c.process != nil && c.process.pauses == 0 && c.process.away() == "" && !c.process.standing.late
+	}
+	return !w.faulty && well(p.core) && w.quorum(w.list(), well)
+}
+
+// explainsFailedPublication reports whether an error is a refusal, or comes of a fault of this disk, or of trouble among the cores.
+func (p *process) explainsFailedPublication(err error, troubled bool) bool {
+	causes := slices.Concat([]error{publish.ErrUnnamed, publish.ErrAhead, publish.ErrOutdated}, p.faults(), p.lacks())
 	_, conflicts := errors.AsType[*publish.ConflictError](err)
 	_, trimmed := errors.AsType[*subscribe.TrimmedError](err)
-	waits := []string{"the core does not vote", "no majority of the cores has", "this core's disk does not take"}
+	var waits []string
+	if troubled {
+		causes = append(causes, facts.ErrUnknown)
+		waits = []string{"the core does not vote", "no majority of the cores has", "this core's disk does not take"}
+	}
 	return conflicts || trimmed || slices.ContainsFunc(waits, func(wait string) bool { return strings.Contains(err.Error(), wait) }) ||
-		explains(slices.Concat(refusals, diskFaults, []error{store.ErrDamaged, snapshot.ErrUnsent}), err)
+		explains(causes, err)
 }
 
 func (l *lines) noteMajority(s stream.Snapshot, majority int) {
@@ -143,11 +161,12 @@ func (p *process) stored() facts.Docket { return p.inventory.Docket() }
 func (p *process) readOffers() {
 	catalog, _ := p.inventory.Catalog()
 	for _, offer := range catalog.Offers() {
-		chunk, err := p.steward.Keeper.ReadBlock(offer.ChunkHeader(0).Number)
+		last := int((offer.Size - 1) / stream.ChunkBytes)
+		chunk, err := p.steward.Keeper.ReadBlock(offer.ChunkHeader(last).Number)
 		if _, refused := errors.AsType[*subscribe.TrimmedError](err); refused {
 			p.w.fail(OneSnapshot, "core %d offers %+v, and does not serve it", p.id, offer)
 		}
-		if err == nil && !bytes.Equal(chunk.Body, p.w.lines.states[offer.Hash]) {
+		if err == nil && !bytes.Equal(chunk.Body, p.w.lines.states[offer.Hash][last*stream.ChunkBytes:]) {
 			p.w.fail(OneSnapshot, "core %d serves %x for %+v", p.id, chunk.Body, offer)
 		}
 	}

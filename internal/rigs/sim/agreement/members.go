@@ -3,6 +3,7 @@ package agreement
 // Operators who change the cores, and the scenes in which a core is set aside.
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -28,8 +29,8 @@ type seating struct {
 	lists []facts.Cores
 	// vacated has the addresses that cores have moved from.
 	vacated []string
-	// movedFrom has, for the address in each motion to move a core, the generation that the motion was made from.
-	movedFrom map[string]uint64
+	// motions has every decided one for a list.
+	motions [][]byte
 	// benched are the places that every leader is made to set aside, and covered those that it is to cover.
 	benched, covered paxos.Set
 	// asked says that an operator has asked for a change.
@@ -70,6 +71,7 @@ func (w *world) reseated(list facts.Cores) {
 		return
 	}
 	w.tracef("the cores are %s", list.Encode())
+	w.troubledAt = w.Now()
 	w.checkList(list)
 	w.checkWitnesses(list)
 	w.lists, w.result.Generations = append(w.lists, list), int(list.Generation)
@@ -90,21 +92,23 @@ func (w *world) checkWitnesses(next facts.Cores) {
 	}
 }
 
-// checkList requires that no change undoes what an operator was granted.
+// checkList requires that no change undoes what an operator was granted. A motion names the generation
+// after the one that it was made from, so none from an old list has just this one.
 func (w *world) checkList(next facts.Cores) {
 	last := w.list()
+	if !w.check.rolledBack && !slices.ContainsFunc(w.motions, func(m []byte) bool { return bytes.Contains(m, next.Encode()) }) {
+		w.fail(OneList, "no motion has asked for %s after %s", next.Encode(), last.Encode())
+	}
 	for _, c := range w.machines {
 		had, has := last.Holds(c.id, c.ticket), next.Holds(c.id, c.ticket)
 		was, is := last.Seats[c.id], next.Seats[c.id]
 		dropped := had && !has && !was.Leaving && next.Generation == last.Generation+1
 		moved := had && has && is.Address != was.Address
 		movedBack := moved && (is.Address == "" || slices.Contains(w.vacated, is.Address))
-		from, known := w.movedFrom[is.Address]
-		stale := moved && known && from < last.Generation
 		if moved {
 			w.vacated = append(w.vacated, was.Address)
 		}
-		if dropped || movedBack || stale || (has && c.left) || (had && has && was.Leaving && !is.Leaving) {
+		if dropped || movedBack || (has && c.left) || (had && has && was.Leaving && !is.Leaving) {
 			w.fail(OneList, "%s follows %s", next.Encode(), last.Encode())
 		}
 		c.left = c.left || had && !has
@@ -152,6 +156,21 @@ func (w *world) changeCores() {
 	}
 }
 
+// changeBesideBadDisks has some disks run low, hang or fail, shortly before or after operators ask for changes.
+func (w *world) changeBesideBadDisks() {
+	soon := func(event func()) {
+		w.After(w.upTo(8*w.shape.beat), func() {
+			if w.faulty {
+				event()
+			}
+		})
+	}
+	for _, c := range w.some(w.victim(), pick(w.rng, 1, 1, w.majority(), len(w.cores))) {
+		soon(pick(w.rng, c.disk.runLow, c.disk.runLow, c.disk.slowDown, c.disk.fail))
+	}
+	soon(w.changeCores)
+}
+
 // amend asks for a change, unless the core refuses it at once. While the faults last, half go as operators' requests,
 // and the others as motions from a list that may be old.
 func (w *world) amend(p *process, list facts.Cores, place record.Core, seat facts.Seat) bool {
@@ -163,12 +182,6 @@ func (w *world) amend(p *process, list facts.Cores, place record.Core, seat fact
 	if w.faulty && w.chance(0.5) {
 		p.requestSeat(place, list.Seats[place], seat)
 		return true
-	}
-	if seat.Address != list.Seats[place].Address {
-		if w.movedFrom == nil {
-			w.movedFrom = map[string]uint64{}
-		}
-		w.movedFrom[seat.Address] = list.Generation
 	}
 	p.decide(motion)
 	return true
@@ -345,6 +358,7 @@ type benchingPolicy struct {
 
 func (p benchingPolicy) Plan(v *paxos.View) paxos.Plan {
 	plan := p.AgreementPolicy.Plan(v)
+	plan.Skip = plan.Skip || p.w.shape.hasty
 	if p.w.benched != 0 {
 		plan.Benched, plan.Covered = plan.Benched&v.Learners|p.w.benched, p.w.covered
 	}

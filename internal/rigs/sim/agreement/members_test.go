@@ -159,11 +159,9 @@ func TestCommitsOutlastWitnessesWhoseDisksHangASecondApart(t *testing.T) {
 	if !commitsAfterHangs(t, true) {
 		t.Error("under load, three good cores of five commit nothing")
 	}
-	var failure error
 	if !commitsAfterHangs(t, false) {
-		failure = errors.New("three good cores of five commit nothing")
+		t.Error("after an idle time, three good cores of five commit nothing")
 	}
-	knownbug.Always(t, "Commits stop if all witnesses' disks hang while the stream is idle", failure)
 }
 
 // Few seeds of TestSeeds spring the trap on just these steps.

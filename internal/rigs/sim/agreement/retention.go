@@ -101,22 +101,42 @@ func (p *process) askTrim(before uint64) {
 	})
 }
 
-// evenOut makes an operator's trim, if the logs of a mended cluster begin apart and a core is to leave.
-// Its removal waits for that if it has come to hold the last copy of some commands.
+// evenOut makes an operator's trim, if the logs of a mended cluster begin apart and a core that is to leave
+// has come to hold the last copy of some commands. Its removal waits for that.
 func (p *process) evenOut() {
 	w, latest := p.w, uint64(0)
-	leaves := slices.ContainsFunc(p.node.Cores().Seats[:], func(s facts.Seat) bool { return s.Leaving })
 	for _, c := range w.cores {
 		if c.process != nil {
 			latest = max(latest, c.process.log.Oldest().FirstIndex)
 		}
 	}
-	if w.faulty || p.calls > 0 || w.options.retentions() != Uneven || !leaves ||
+	if w.faulty || p.calls > 0 || w.options.retentions() != Uneven || !slices.ContainsFunc(w.cores, (*core).leavesWithLastCopy) ||
 		latest <= max(p.stored().State.DeletedBefore(), 1) {
 		return
 	}
 	w.lines.givenUpBefore = max(w.lines.givenUpBefore, latest)
 	p.decide(facts.Trim{Before: latest, PastSnapshot: true})
+}
+
+// leavesWithLastCopy reports whether a core is to leave, and has a command that nobody gave up and no other running member has.
+func (c *core) leavesWithLastCopy() bool {
+	w := c.w
+	if c.process == nil || !w.list().Seats[c.id].Leaving {
+		return false
+	}
+	for index := max(w.check.deletedBefore, 1); index <= w.check.highestIndex; index++ {
+		shares := func(other *core) bool { return other != c && other.process != nil && other.process.keeps(index) }
+		if c.process.keeps(index) && !slices.ContainsFunc(w.membersOf(w.list()), shares) {
+			return true
+		}
+	}
+	return false
+}
+
+// keeps reports whether an index is in the core's log, or will be, or is in the one that it has set aside.
+func (p *process) keeps(index uint64) bool {
+	d := p.node.View().Me().Disk
+	return index >= d.Oldest || (d.Aside.First <= index && index < d.Aside.Next)
 }
 
 // retained reports whether the log has followed the trim point, and no step is due.
@@ -135,6 +155,11 @@ func (p *process) checkRebases(records []record.Record) {
 		case record.Block:
 			last = r.Header
 		case record.Rebase:
+			p.disk.mayLack = true
+			if p.skips(last, r) {
+				last = r.Header
+				continue
+			}
 			next, deleted := last.NextIndex(), max(p.w.check.deletedBefore, 1)
 			if next > deleted && (!r.Keep || p.w.options.retentions() != Uneven) {
 				p.w.fail(Durable, "core %d gives up the indexes %d to %d for a checkpoint", p.id, deleted, next-1)

@@ -81,6 +81,7 @@ func (w *world) rollBack() {
 		}
 	}
 	w.checkPositions(epoch, next.check.blocks)
+	w.checkFormers(&next.check)
 	w.result.Spares += next.result.Spares
 }
 

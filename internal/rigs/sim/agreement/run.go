@@ -113,6 +113,8 @@ type Result struct {
 	Generations, Regions int
 	// Expiries counts the trims that the retention made, and Fills the runs of blocks that came for holes.
 	Expiries, Fills int
+	// Skips counts the backlogs that were skipped.
+	Skips int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -153,6 +155,8 @@ type world struct {
 	formatted bool
 	// faulty is true in the first part. Clients send new commands while loaded.
 	faulty, loaded bool
+	// troubledAt is when a core last stopped or changed its standing, or the list changed.
+	troubledAt time.Duration
 	// reading says that the cores are then asked for read indexes too.
 	reading bool
 }
@@ -173,6 +177,7 @@ type shape struct {
 	encoded              bool    // messages go through the wire format
 	restored             bool    // the cluster begins with a restore
 	manyWrongClocks      bool    // more than one wall clock may be wrong
+	hasty                bool    // cores skip every backlog that they may
 }
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -250,6 +255,7 @@ func (w *world) populate() {
 
 func (w *world) run() {
 	w.drawShape()
+	w.shape.hasty = w.options.Seed%7 < 3
 	w.tracef("%+v", w.shape)
 	w.populate()
 	w.startLines()

@@ -4,11 +4,13 @@ package agreement
 // simulated, so only agreement keeps those out.
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // replace issues a spare for a machine, unless too few disks would be good. Neither is started or stopped.
@@ -43,6 +45,7 @@ func (w *world) replaceSome() {
 		}
 		if w.chance(0.3) {
 			spare.disk.fs.Replace(dataDir, former.disk.fs.Snapshot(dataDir))
+			spare.disk.mayLack = former.disk.mayLack || former.disk.spoiled
 		}
 		if w.chance(0.5) {
 			w.takeDown(former, w.chance(0.5), w.lasting())
@@ -164,7 +167,7 @@ func (w *world) sparesForCopies() {
 func (c *core) isFormer() bool { return slices.Contains(c.w.formers, c) }
 
 // answerable leaves out the blocks of a former machine that a blackout has since moved to a later branch.
-// Among copies it leaves out all, since that machine's may be further on in the first history than those that go on.
+// Among copies it leaves all to checkFormers, since that machine's may be further on in the first history than those that go on.
 func (p *process) answerable(e paxos.Effects) paxos.Effects {
 	if !p.isFormer() {
 		return e
@@ -172,6 +175,9 @@ func (p *process) answerable(e paxos.Effects) paxos.Effects {
 	blocks, cuts := p.w.check.blocks, e.Blocks
 	e.Blocks = nil
 	if p.w.check.rolledBack {
+		for _, cut := range cuts {
+			p.w.check.ofFormers = append(p.w.check.ofFormers, cut.Block())
+		}
 		return e
 	}
 	for _, cut := range cuts {
@@ -180,6 +186,26 @@ func (p *process) answerable(e paxos.Effects) paxos.Effects {
 		}
 	}
 	return e
+}
+
+// checkFormers requires that each block which a former machine has cut among the copies is of the first
+// history or of the second, but for a branch that a blackout has moved it to.
+func (w *world) checkFormers(second *checker) {
+	for _, b := range second.ofFormers {
+		isIn := func(blocks []stream.Block) bool {
+			if b.Number > uint64(len(blocks)) {
+				return false
+			}
+			other := blocks[b.Number-1]
+			if other.Branch.Number > b.Branch.Number {
+				other.Branch = b.Branch
+			}
+			return other.Header == b.Header && bytes.Equal(other.Body, b.Body)
+		}
+		if !isIn(w.check.blocks) && !isIn(second.blocks) {
+			w.fail(OneOrder, "a former machine has cut the block %+v, which is of neither history", b.Header)
+		}
+	}
 }
 
 // stops takes the error of a machine that is replaced, or whose last blocks the others have decided anew. The operator empties the latter's disk.

@@ -225,10 +225,10 @@ type errorCheck struct {
 func (errorCheck) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
 
 func (h errorCheck) Handle(_ context.Context, r slog.Record) error {
-	w, causes := h.p.w, diskFaults
-	// Damage is what a repair is for, so it excuses none that fails.
-	if !strings.Contains(r.Message, "repair") && !strings.Contains(r.Message, "or mend") {
-		causes = slices.Concat(causes, []error{store.ErrDamaged, snapshot.ErrUnsent})
+	w, causes := h.p.w, h.p.faults()
+	// Damage is what repairs and rereads are for, so it excuses none that fails.
+	if strings.Contains(r.Message, "snapshot") || strings.Contains(r.Message, "trim") {
+		causes = append(causes, h.p.lacks()...)
 	}
 	for attr := range r.Attrs {
 		if err, failed := attr.Value.Any().(error); failed && !explains(causes, err) {
@@ -238,8 +238,21 @@ func (h errorCheck) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
-// diskFaults are the errors that the simulator has disks give.
-var diskFaults = []error{syscall.ENOSPC, syscall.EIO, faultfs.ErrDead}
+// faults returns the errors that the simulator has had this process's disk give.
+func (p *process) faults() []error {
+	if p.alive() && !p.disk.failing {
+		return nil
+	}
+	return []error{syscall.ENOSPC, syscall.EIO, faultfs.ErrDead}
+}
+
+// lacks returns the errors for bytes that are not to be had. Damage needs a cause on this very disk.
+func (p *process) lacks() []error {
+	if p.disk.spoiled || p.disk.mayLack {
+		return []error{snapshot.ErrUnsent, store.ErrDamaged}
+	}
+	return []error{snapshot.ErrUnsent}
+}
 
 // explains reports whether an error has one of some causes. Of those that errors.Join has put together, each must.
 func explains(causes []error, err error) bool {
