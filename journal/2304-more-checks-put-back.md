@@ -19,3 +19,6 @@ The simulator also has a new fault: disks that run low, stall or fail just befor
 
 **What failed.** The first form of C5 refused a trim that landed in the hole of a refill. The first of C6 took a core for a voter
 that had yet to hear of its own promotion. Both were the checks' mistakes.
+
+With the runs redrawn, four planted defects were not met within minutes: two about witnesses, votes of an earlier incarnation, and
+trust in a failed sync. They had been caught by the luck of the draws. Each now has a scene of its own, in staged_test.go.

@@ -33,6 +33,8 @@ type seating struct {
 	motions [][]byte
 	// benched are the places that every leader is made to set aside, and covered those that it is to cover.
 	benched, covered paxos.Set
+	// nominees, if there are any, ask to lead whenever the ballot is not theirs, and no core nominates otherwise.
+	nominees paxos.Set
 	// asked says that an operator has asked for a change.
 	asked bool
 	// trap counts down the changes that leaders propose, and is sprung by the one that makes it 0.
@@ -359,6 +361,9 @@ type benchingPolicy struct {
 func (p benchingPolicy) Plan(v *paxos.View) paxos.Plan {
 	plan := p.AgreementPolicy.Plan(v)
 	plan.Skip = plan.Skip || p.w.shape.hasty
+	if p.w.nominees != 0 {
+		plan.Nominate, plan.Opinion.Heir = p.w.nominees.Has(v.Self) && v.Me().Ballot.Run != v.Me().Run, v.Self
+	}
 	if p.w.benched != 0 {
 		plan.Benched, plan.Covered = plan.Benched&v.Learners|p.w.benched, p.w.covered
 	}

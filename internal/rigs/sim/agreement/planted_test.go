@@ -17,7 +17,13 @@ import (
 var verdict = regexp.MustCompile(`seed \d+: ([a-z -]+) broken at .*`)
 
 // stagedBy has the scenes for defects that TestSeeds would take many minutes to meet.
-var stagedBy = map[string]string{"a core comes back in one step": "TestNoCommitIsLostIfTheWitnessesMissACoresReturn"}
+var stagedBy = map[string]string{
+	"a core comes back in one step":                  "TestNoCommitIsLostIfTheWitnessesMissACoresReturn",
+	"some of the witnesses vouch for a covered core": "TestOldDisksWaitForTheOneWitnessThatKnowsMore",
+	"a leader needs no witness":                      "TestNoCoreLeadsByPromisesThatNoWitnessKnows",
+	"votes of an earlier incarnation count":          "TestAVoteEndsWithItsDisk",
+	"a start trusts the blocks of the last frame":    "TestNoBlockRestsOnASyncThatFailed",
+}
 
 // TestPlantedDefects builds the cores with one defect at a time, and requires
 // that the simulator shows it as a breach of safety.
