@@ -207,7 +207,10 @@ func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
 	if t.comeback.cut && v.Now-t.catchUp.lateAt < backlogFor {
 		t.throttle.cut()
 	}
-	t.throttle.plan(d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority(), plan.Opinion.Late, unqueued, d.bytesPerSecond)
+	thin := d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority()
+	// A link can be so full that it silences the cores behind it, and their prices with them. That is no sign of room.
+	thin = thin || t.throttle.openBytes > 0 && !v.Quorum(w.voters)
+	t.throttle.plan(thin, plan.Opinion.Late, unqueued, d.bytesPerSecond)
 }
 
 // least returns the core of a set that is not empty with the lowest cost.

@@ -45,8 +45,11 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 		wait = max(wait, t.lastDetail.majorityTrip) // the portions are sized for that trip
 	}
 	if !t.site.Has(from) && t.lastDetail.sharing {
-		// Over a link with a price, the cores of a site ask one after the other.
-		before := t.site.Where(func(c record.Core) bool { return c < v.Self && !v.Peers[c].Opinion.Late })
+		// Over a link with a price, the cores of a site ask one after the other. Those that have caught up
+		// together are on time in the same instant, before any has heard that of the others.
+		before := t.site.Where(func(c record.Core) bool {
+			return c < v.Self && (!v.Peers[c].Opinion.Late || v.Peers[c].Applied >= v.Me().Applied)
+		})
 		wait += time.Duration(before.Len()) * (standsFor + trips[from] + 2*queue)
 	}
 	// A holder that is far better than those that were asked need not wait for them.

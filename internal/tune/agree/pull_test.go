@@ -149,3 +149,15 @@ func TestACoreThatWakesDoesNotTakeAllFromTheFirstThatItHears(t *testing.T) {
 		t.Error("holds back although commits need it")
 	}
 }
+
+func TestCoresThatCaughtUpTogetherTakeTurnsAtTheRest(t *testing.T) {
+	for neighbors, waits := range map[uint64]bool{100: true, 50: false} {
+		s := newScene(6, 3, 1)
+		s.run(time.Second, nil)
+		s.queue(paxos.Only(3), 20*ms)
+		s.view.Me().Applied, s.view.Peers[5].Applied, s.view.Peers[5].Opinion.Late = 100, neighbors, true
+		if _, wait := s.Pull(&s.view, paxos.Lack{Holders: paxos.Only(4), Stray: true}); wait > 0 != waits {
+			t.Errorf("beside a late core that has applied %d of its 100 slots, it pulls after %v", neighbors, wait)
+		}
+	}
+}

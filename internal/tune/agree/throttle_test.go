@@ -21,3 +21,20 @@ func TestClientsAreHeldBackOnlyIfCommitsNeedALinkWithAPrice(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatFallsSilentFreesNoClients(t *testing.T) {
+	s := newScene(3, 3, 1)
+	s.setPrice(middle, east|west, 100*ms)
+	s.run(time.Second, nil)
+	for range 100 {
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Commit, Time: time.Second, Bytes: 100 << 10})
+		s.run(10*ms, nil)
+	}
+	before := s.plan.OpenBytes
+	s.silent = east | west
+	s.run(200*ms, nil)
+	s.silent = 0
+	if s.run(20*ms, nil); s.plan.OpenBytes != before {
+		t.Errorf("%d bytes could be open, and now %d can", before, s.plan.OpenBytes)
+	}
+}
