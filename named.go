@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"context"
 	"math/rand/v2"
 
 	"tidewater.example/tidewater/internal/client/subscribe"
@@ -25,7 +26,7 @@ func (r Reader) Unnamed() Reader {
 }
 
 // open starts a subscription whose progress shows in its receiver's status.
-func (r Reader) open(from Position) (*subscribe.Subscription, error) {
+func (r Reader) open(ctx context.Context, from Position) (*subscribe.Subscription, error) {
 	who := progress.Subscriber{Instance: rand.Uint64() | 1}
 	if r.name != nil {
 		if err := progress.CheckName(*r.name); err != nil {
@@ -42,9 +43,9 @@ func (r Reader) open(from Position) (*subscribe.Subscription, error) {
 	}
 	subscription.Select(r.keys)
 	if r.board != nil {
-		subscription.ShowOn(r.board, who)
+		subscription.ShowOn(ctx, r.board, who)
 	} else {
-		subscription.ReportAs(who)
+		subscription.ReportAs(ctx, who)
 	}
 	return subscription, nil
 }

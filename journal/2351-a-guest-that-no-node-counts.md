@@ -22,3 +22,6 @@ A yes also waits up to a second for a core that is not on record as missing. The
 | Any later worker with its credentials ends the doubt | Depots may share credentials, so that is a guess |
 
 Nothing tells where that worker is to come back, so it stands like one that has never run. `TestAwaitMissesAWorkerThatEndedBeforeItReachedItsFirstAddress` is marked.
+
+An independent test of this change, by a model, showed three guests that were dropped while they lived. One that is busy with a page now counts while its connection answers (`TestASilentGuestCountsWhileItHoldsItsLine`).
+One that is paused for 30 s, or whose standby hangs, is still dropped. It looks like one whose machine has died, and to keep that one would hold up `await` after its restart at its own node.

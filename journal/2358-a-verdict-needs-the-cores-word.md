@@ -25,6 +25,7 @@
 **Cost.** Each round of a `Subscriber`'s read indexes takes one signature at a core, and two checks at the reader. Several `Subscriber`s at one receiver no longer share a call to the core.
 
 **Wrong on the way.** At first the reader asked every node by index alone, so one liar kept an honest node from telling of an undo. `TestALiarKeepsNoOtherNodeFromJudgingAPosition`.
+An independent test, by a model, found that a reader went on insisting after a restore to before `finalize`, and a rollback. A core's word of a later epoch in format 5 now ends that. `TestOnlyALaterEpochEndsTheDemandForEvidence`.
 
 **What stays.** Receivers of v0.4.0 show no evidence, and upgrades roll. So a reader insists only once it has heard of format 6: from a block, a tick, a read index, or any node that it asks for revocations.
 One that has only ever met the thief cannot know, as it cannot know of a revocation. `TestALoneReceiverCannotPoseAsAnOldOne` is marked. The release that no longer rolls from v0.4.0 can always insist.

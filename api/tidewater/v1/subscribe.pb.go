@@ -643,6 +643,8 @@ type Subscriber struct {
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Set at a node that only stands in for the application's own, and should not miss it.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
+	// For a worker that asks for all keys only for a while: the prefixes that it applies.
+	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
 	ReadsFormat   uint32 `protobuf:"varint,15,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -698,6 +700,13 @@ func (x *Subscriber) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Subscriber) GetApplies() []string {
+	if x != nil {
+		return x.Applies
+	}
+	return nil
 }
 
 func (x *Subscriber) GetReadsFormat() uint32 {
@@ -1468,12 +1477,13 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"u\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x8f\x01\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
-	"\x05guest\x18\x03 \x01(\bR\x05guest\x12!\n" +
+	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x18\n" +
+	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +
 	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\x92\x01\n" +
 	"\rReportRequest\x128\n" +
 	"\n" +

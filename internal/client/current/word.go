@@ -39,8 +39,10 @@ func believe(own *identity.Credentials, r *v1.ReadIndexResponse, challenge []byt
 	if err := own.CheckWord(r.GetSigned(), r.GetSignature()); err != nil {
 		return nil, fmt.Errorf("%w: %s", errUnsigned, err.Error()) // which is not about the node's own credentials
 	}
+	format := stream.Format5
 	if signed.GetAlways() {
-		own.NoteFormat(stream.Format6)
+		format = stream.Format6
 	}
+	own.NoteFormat(format, signed.GetAnswer().GetNextEpoch())
 	return signed.GetAnswer(), nil
 }

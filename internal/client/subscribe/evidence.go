@@ -43,7 +43,7 @@ func (r *Remote) evidenceIn(err error) stream.Tick {
 	if in.Close() != nil || r.Credentials.AddWarrant(evidence.GetWarrant()) != nil || r.Credentials.CheckSigned(tick.Signer, tick.Verify) != nil {
 		return stream.Tick{}
 	}
-	r.Credentials.NoteFormat(tick.Format)
+	r.Credentials.NoteFormat(tick.Format, max(tick.Epoch.Number, tick.Branch.Number))
 	return tick
 }
 

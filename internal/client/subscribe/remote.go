@@ -188,7 +188,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 			from = Position{Index: at.Index}
 		}
 		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: from.Index, Epoch: from.Epoch, Proof: from.Proof,
-			SignedBlocks: true, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node)}))
+			SignedBlocks: true, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node, c.keys)}))
 		if err != nil {
 			return nil, c.cause(err)
 		}
@@ -239,8 +239,11 @@ func (c *remoteCursor) takeOutline(at Position) (*stream.Signed, error) {
 }
 
 func (r *Remote) verify(block *stream.Signed) error {
-	r.Credentials.NoteFormat(block.Format)
-	return r.Credentials.CheckSigned(block.Signer, block.Verify)
+	err := r.Credentials.CheckSigned(block.Signer, block.Verify)
+	if err == nil && !stream.IsChunk(block.Number) {
+		r.Credentials.NoteFormat(block.Format, block.EpochNumber())
+	}
+	return err
 }
 
 // advance returns an error unless a block is the next one.

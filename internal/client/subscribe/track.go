@@ -33,9 +33,23 @@ func (untracked) Handed(*stream.Signed)     {}
 func (untracked) Applied(progress.Position) {}
 func (untracked) Close()                    {}
 
+type applyingKey struct{}
+
+// Applying returns a context under which a new subscription to all keys counts as a worker of only some.
+func Applying(ctx context.Context, keys stream.Prefixes) context.Context {
+	return context.WithValue(ctx, applyingKey{}, keys)
+}
+
+func (s *Subscription) appliedKeys(ctx context.Context) stream.Prefixes {
+	if keys, given := ctx.Value(applyingKey{}).(stream.Prefixes); given && len(s.keys) == 0 {
+		return keys
+	}
+	return s.keys
+}
+
 // ShowOn shows a new subscription to a node of this process on that node's board.
-func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) {
-	s.tracker = board.OpenCall(who, s.progressAt(s.at.Index), progress.Call{Keys: s.keys})
+func (s *Subscription) ShowOn(ctx context.Context, board *progress.Board, who progress.Subscriber) {
+	s.tracker = board.OpenCall(who, s.progressAt(s.at.Index), progress.Call{Keys: s.appliedKeys(ctx)})
 }
 
 // Applied says that the application is done with all before an index.
@@ -65,10 +79,17 @@ func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscribe
 		return nil, err
 	}
 	line := rpc.Session(ctx)
-	if who.Name != "" && !who.Guest {
+	if who.Name != "" {
 		line.Probe()
 	}
-	call := progress.Call{Life: ctx, Line: line, Keys: slices.Sorted(slices.Values(s.keys))}
+	keys := s.keys
+	if len(keys) == 0 {
+		keys = given.GetApplies()
+	}
+	if err := keys.Check(); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	call := progress.Call{Life: ctx, Line: line, Keys: slices.Sorted(slices.Values(keys))}
 	reader := h.Progress.OpenCall(who, s.progressAt(s.at.Index), call)
 	s.tracker = reader
 	return reader, nil
@@ -125,10 +146,13 @@ type reporter struct {
 }
 
 // ReportAs reports the progress of a new subscription to a Remote, until it is closed.
-func (s *Subscription) ReportAs(who progress.Subscriber) {
+func (s *Subscription) ReportAs(opening context.Context, who progress.Subscriber) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
-	r := &reporter{remote: cursor.Remote, who: who, keys: progress.Brief(s.keys), moved: wake.New(), stop: stop}
+	r := &reporter{remote: cursor.Remote, who: who, keys: s.appliedKeys(opening), moved: wake.New(), stop: stop}
+	if len(r.keys) == 0 {
+		r.keys = []string{""}
+	}
 	r.told = s.progressAt(s.at.Index)
 	r.next.Store(r.told)
 	cursor.reporter, s.tracker = r, r
@@ -143,7 +167,7 @@ func (s *Subscription) ReportAs(who progress.Subscriber) {
 			}
 		}
 	}
-	r.moveTo(cursor.node)
+	r.moveTo(cursor.node, s.keys)
 }
 
 // reportPromptly also tells the preferred node of each move, since somebody may await it.
@@ -175,8 +199,8 @@ func (r *reporter) at(place int) *v1.Subscriber {
 	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0, ReadsFormat: uint32(stream.Latest)}
 }
 
-// moveTo notes which node is read from, and returns how to subscribe there. r may be nil.
-func (r *reporter) moveTo(place int) *v1.Subscriber {
+// moveTo notes which node is read from, and returns how to subscribe to some keys there. r may be nil.
+func (r *reporter) moveTo(place int, keys stream.Prefixes) *v1.Subscriber {
 	if r == nil {
 		return nil
 	}
@@ -185,7 +209,11 @@ func (r *reporter) moveTo(place int) *v1.Subscriber {
 		next := r.followed
 		r.tasks.Go(func() { r.follow(next) })
 	}
-	return r.at(place)
+	who := r.at(place)
+	if len(keys) == 0 {
+		who.Applies = r.keys
+	}
+	return who
 }
 
 func (r *reporter) Applied(next progress.Position) {

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -34,8 +33,6 @@ type Credentials struct {
 	path  string // empty if the credentials came from memory
 	first record.Manifest
 
-	demandsEvidence atomic.Bool
-
 	mu      sync.Mutex // guards the fields below
 	file    []byte     // as last read; cert may be a renewal of its certificate
 	cert    *tls.Certificate
@@ -49,6 +46,8 @@ type Credentials struct {
 	// history is the highest that was seen, by the word of historySigner.
 	history       record.History
 	historySigner Peer
+	// These are the latest epochs that are known to have had format 6, and an earlier one.
+	strictIn, laxIn uint64
 }
 
 // isPowerful reports whether the role can add to the log, or alter or delete it. Its key must be private.

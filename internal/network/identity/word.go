@@ -26,12 +26,27 @@ func (c *Credentials) CheckWord(answer, signature []byte) error {
 	return err
 }
 
-// NoteFormat takes word that a format is in force. Anybody's will do, since it only makes the holder stricter.
-func (c *Credentials) NoteFormat(f stream.Format) {
-	if f >= stream.Format6 && !c.demandsEvidence.Load() {
-		c.demandsEvidence.Store(true)
+// NoteFormat takes word that a format was in force in an epoch. For format 6 anybody's will do, since it only makes
+// the holder stricter. For an earlier one it must be a core's: a restore to before finalize begins a later epoch.
+func (c *Credentials) NoteFormat(f stream.Format, epoch uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f >= stream.Format6 {
+		c.strictIn = max(c.strictIn, epoch)
+	} else {
+		c.laxIn = max(c.laxIn, epoch)
 	}
 }
 
-// DemandsEvidence reports whether every receiver is known to be of a release that passes the cores' word on.
-func (c *Credentials) DemandsEvidence() bool { return c.demandsEvidence.Load() }
+// EvidenceEpoch returns the latest that is known, if all its receivers pass the cores' word on. Otherwise it is 0.
+func (c *Credentials) EvidenceEpoch() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.strictIn < c.laxIn {
+		return 0
+	}
+	return c.strictIn
+}
+
+// DemandsEvidence reports whether there is an EvidenceEpoch.
+func (c *Credentials) DemandsEvidence() bool { return c.EvidenceEpoch() != 0 }

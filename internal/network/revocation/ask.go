@@ -7,6 +7,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 	AskEvery = 5 * stream.Promise
 	// Patience is how long it waits for a second node's word, since only one may be in reach.
 	Patience = stream.Promise / 2
-	// evidenceHeader says that format 6 is in force, which a hostile node would not tell either.
+	// evidenceHeader has an epoch in which format 6 is in force, which a hostile node would not tell either.
 	evidenceHeader = "Tidewater-Evidence"
 )
 
@@ -109,8 +110,8 @@ func (a *Asker) Ask(ctx context.Context, url string) (by identity.Peer, answered
 	if err != nil || a.Credentials.CheckRevoked(peer) != nil {
 		return by, false
 	}
-	if response.Header.Get(evidenceHeader) != "" {
-		a.Credentials.NoteFormat(stream.Format6)
+	if epoch, err := strconv.ParseUint(response.Header.Get(evidenceHeader), 10, 64); err == nil {
+		a.Credentials.NoteFormat(stream.Format6, epoch)
 	}
 	return peer, true
 }

@@ -180,8 +180,8 @@ func (k *Keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	text := k.credentials.Revocations()
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(text)))
 	w.Header().Set("Content-Type", "application/x-pem-file")
-	if k.credentials.DemandsEvidence() {
-		w.Header().Set(evidenceHeader, "required")
+	if epoch := k.credentials.EvidenceEpoch(); epoch != 0 {
+		w.Header().Set(evidenceHeader, fmt.Sprint(epoch))
 	}
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(text))
 }

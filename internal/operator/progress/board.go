@@ -253,7 +253,7 @@ func (b *Board) prune(now time.Duration) {
 		case r.present(now):
 			return false
 		case r.who.Guest:
-			return true
+			return !r.probe(now)
 		}
 		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now) && (r.heir == nil || r.forgotten)
 	})
@@ -297,6 +297,9 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	s.LagSeconds = known.Silence.Seconds()
 	byName, shown := map[string]*v1.Progress{}, map[Subscriber]bool{}
 	for _, r := range b.readers {
+		if r.who.Guest && !r.present(now) { // it may have gone back, and left its line open
+			continue
+		}
 		p := b.judge(now, r, known)
 		p.Short = short[p.GetName()]
 		if b.isOwnLag(r) {

@@ -36,7 +36,7 @@ func (b *Board) Company(name string) (all Company) {
 	}
 	for _, r := range b.readers {
 		switch {
-		case r.visits == name && r.present(now):
+		case r.visits == name && (r.present(now) || r.probe(now)):
 			all.Guests = append(all.Guests, Guest{slowest(r.positions(now)), r.who.badge()})
 		case r.who.Name == name && r.isWorker() && r.who.Instance != 0:
 			all.Counted = append(all.Counted, r.who.badge())

@@ -71,8 +71,8 @@ func (b *Board) count(now time.Duration, name string) (together uint32) {
 		}
 		seen[r.who] = true
 	}
-	if posts := possibleStaff.posts(workers); c.Posts.Lacks(posts) {
-		c.Posts = c.Posts.Join(posts)
+	if posts := possibleStaff.posts(c.Posts, workers); c.Posts.Lacks(posts) {
+		c.Posts = posts
 		b.announce()
 	}
 	c.vacant = !provenStaff.fills(c.Posts)

@@ -11,23 +11,21 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
-	// A worker whose prefixes take more room than maxBriefBytes, at bytesPerPost more for each, has one post for them all.
-	maxBriefBytes = 192
-	bytesPerPost  = 16
+	// A worker's prefixes are many if they take over manyBytes, at bytesPerPost more for each.
+	manyBytes    = 192
+	bytesPerPost = 16
 )
-
-// Brief returns a few short prefixes that stand for a worker's in a report.
-func Brief(keys []string) []string { return dutyOf(keys).brief }
 
 // duty is what a worker reads. It is zero for one that has only reported, and has not said.
 type duty struct {
 	// prefixes has none that starts with another. It has "" for all keys.
 	prefixes []string
-	// brief is the same, or else one that is made of their digest.
-	brief []string
+	// digest, if they are many, has one prefix that stands for them all where they find no room.
+	digest []string
 }
 
 func dutyOf(keys []string) duty {
@@ -41,11 +39,11 @@ func dutyOf(keys []string) duty {
 			prefixes, bytes = append(prefixes, key), bytes+len(key)+bytesPerPost
 		}
 	}
-	if bytes <= maxBriefBytes {
-		return duty{prefixes, prefixes}
+	if bytes <= manyBytes {
+		return duty{prefixes: prefixes}
 	}
 	digest := fmt.Sprintf("\x00%.8x", sha256.Sum256(fmt.Appendf(nil, "%q", prefixes)))
-	return duty{append(prefixes, digest), []string{digest}}
+	return duty{prefixes, []string{digest}}
 }
 
 func (r *Reader) post(prefix string) string { return identity.FoldName(r.who.Holder) + "/" + prefix }
@@ -58,7 +56,7 @@ func (s staff) add(r *Reader, l life) {
 		holder := identity.FoldName(r.who.Holder)
 		s[holder] = append(s[holder], l)
 	}
-	for _, prefix := range r.duty.prefixes {
+	for _, prefix := range slices.Concat(r.duty.prefixes, r.duty.digest) {
 		post := r.post(prefix)
 		s[post] = append(s[post], l)
 	}
@@ -72,17 +70,40 @@ func (s staff) at(post string) (lives []life) {
 	return lives
 }
 
-// posts returns how many have filled those of some workers at once.
-func (s staff) posts(workers []*Reader) facts.Posts {
-	posts := facts.Posts{}
+// posts returns those on record, raised to how many have filled those of some workers at once.
+func (s staff) posts(recorded facts.Posts, workers []*Reader) facts.Posts {
+	counted := facts.Posts{}
+	count := func(r *Reader, prefixes []string) facts.Posts {
+		own := facts.Posts{}
+		for _, prefix := range prefixes {
+			post := r.post(prefix)
+			if counted[post] == 0 {
+				counted[post] = atOnce(s.at(post))
+			}
+			own[post] = counted[post]
+		}
+		return own
+	}
 	for _, r := range workers {
-		for _, prefix := range r.duty.brief {
-			if post := r.post(prefix); posts[post] == 0 {
-				posts[post] = atOnce(s.at(post))
+		// A replica of v0.4.0 begins with all keys, whichever it applies.
+		if r.who.ReadsFormat == uint32(stream.Format5) && slices.Contains(r.duty.prefixes, "") {
+			continue
+		}
+		if len(r.duty.digest) == 0 || recorded[r.post(r.duty.digest[0])] == 0 {
+			own := count(r, r.duty.prefixes)
+			if len(r.duty.digest) == 0 || !recorded.Lacks(own) || hasRoom(recorded.Join(own)) {
+				recorded = recorded.Join(own)
+				continue
 			}
 		}
+		recorded = recorded.Join(count(r, r.duty.digest))
 	}
-	return posts
+	return recorded
+}
+
+// hasRoom leaves half of it to digests.
+func hasRoom(posts facts.Posts) bool {
+	return !posts.Overflowed() && posts.Bytes() <= facts.MaxPostsBytes/2
 }
 
 // fills takes a worker that reads at a standby, and does not report its keys, to have kept them.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
@@ -32,6 +33,24 @@ func TestAWorkerOfOtherKeysTakesNobodysPlace(t *testing.T) {
 		c.startDispatcher(depot.Keys("east/"))
 		c.retire("depot/dispatch")
 		c.wantAwait(client, arrival(1, ""), "yes at 1")
+	})
+}
+
+func TestAWidenedSubscriptionHoldsOnlyItsOwnKeys(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client := c.dial()
+		c.submit(client, 1, 10)
+		wide := subscribe.Applying(c.ctx, []string{"west/"})
+		for _, from := range []tidewater.Reader{c.startDepot("inside", "").Reader, c.readerAs("ada", c.startDepot("remote", ""))} {
+			for _, err := range from.Named("dispatch").Keys("west/").Subscribe(wide, tidewater.From(1)) {
+				c.must(err)
+				break
+			}
+			c.startDispatcher(from.Keys("west/"))
+		}
+		time.Sleep(enrolment)
+		c.wantAwait(client, arrival(1, ""), "yes at 2")
 	})
 }
 
