@@ -28,7 +28,8 @@ A worker that reads at a standby gives its keys in its reports. One that does no
 An independent test of this change, by a model, found two false noes.
 
 - A replica with keys of leases reads all keys for a while, and that post stayed vacant. It now says which it applies (`TestAWidenedSubscriptionHoldsOnlyItsOwnKeys`).
-  One of v0.4.0 cannot, so a Go reader of that release opens no post for all keys (`TestAnOldReplicaMayBeginWithAllKeys`).
+  A first try widened the open subscription, which an embedded cursor ignores. That test caught it.
+  A replica of v0.4.0 cannot say, so a Go reader of that release opens no post for all keys (`TestAnOldReplicaMayBeginWithAllKeys`).
 - Nine prefixes already made a digest, so a tenth needed a `retire`. A digest is now used only past 8 KiB, and reports carry the real prefixes.
 
 It also showed the false yeses that remain before an upgrade is complete. `TestAWorkerThatReportsNoKeysFillsNoPost` is marked. A core could save its posts as a receiver does, and a standby could pass on its guests' keys.

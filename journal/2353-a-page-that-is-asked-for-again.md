@@ -4,23 +4,16 @@
 
 **Cause.** Entry [1900](1900-every-served-worker-counts.md) took every such repeat for a second worker with the same `instance`.
 
-**Rule.** Calls that look alike count as they would with distinct instances, under the worst way to share them out. Call the workers A and B.
+## A fix that was undone
 
-| calls for one page | worst reading | count |
-| --- | --- | --- |
-| A first call, and one on a new connection, which then carries the next | A, B, B: a restart | 1. This was 2 |
-| Three, each on its own connection | A, B, A: B has died beside A | 2 |
-| The page before, and then this one twice, each on its own connection | A, B, A | 2 |
-
-**Fix.** The doubt about a repeated first call stands only until the next word. If that comes on the same connection, it is dropped.
-
-**Tests.** `TestAwaitCountsAWorkerThatAsksForAPageAgainOnce`. `TestADeadWorkerIsMissedBesideOneThatLooksAlike` staged the first row, where distinct instances give a yes too.
-It now stages the second, in which that bug first showed.
+It counted calls that look alike as they would count with distinct instances. A first call, and one on a new connection that then carries the next, would be a restart, so it counted one worker.
+That needed another scene in `TestADeadWorkerIsMissedBesideOneThatLooksAlike`. An independent test, by a model, found the new scene less strict: on real processes the old one now gave a yes without the first caller.
+A false yes is worse than a false `short`, so the fix is gone, and that test has both scenes.
 
 ## What no receiver can tell
 
-The last two rows are also one worker's retries, byte for byte. So one of the two gets a wrong answer, and a no is the safe one.
-`TestAwaitCountsAWorkerThatDialsForEachCallAndRepeatsOneOnce` is marked.
+Both scenes are also one worker's retries, byte for byte. So one of the two gets a wrong answer, and a no is the safe one.
+`TestAwaitCountsAWorkerThatAsksForAPageAgainOnce` is marked.
 
 | option | verdict |
 | --- | --- |

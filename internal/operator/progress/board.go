@@ -255,7 +255,7 @@ func (b *Board) prune(now time.Duration) {
 		case r.who.Guest:
 			return !r.probe(now)
 		}
-		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now) && (r.heir == nil || r.forgotten)
+		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now)
 	})
 }
 

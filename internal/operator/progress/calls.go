@@ -34,8 +34,6 @@ type calls struct {
 	skipped, pageEnd uint64
 	// succeeded says that a worker with its keys has begun since.
 	succeeded bool
-	// heir has repeated its only call, and has yet to show whether they are two.
-	heir *Reader
 	// earlier has, for a caller without an instance, what it said on other lines. That may have been another
 	// worker, whose page happens to end where this one began. So it counts until that one must have called again.
 	earlier []word

@@ -62,7 +62,7 @@ func (b *Board) count(now time.Duration, name string) (together uint32) {
 		if r.life.from == 0 {
 			continue
 		}
-		holder, longest := identity.FoldName(r.who.Holder), r.longestLife(now)
+		holder, longest := identity.FoldName(r.who.Holder), life{from: r.life.from, until: max(r.life.until, r.life.assumed)}
 		possible[holder] = append(possible[holder], longest)
 		possibleStaff.add(r, longest)
 		if !seen[r.who] { // those that look alike may be one

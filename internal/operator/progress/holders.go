@@ -41,9 +41,6 @@ func (b *Board) Standing(name string) Standing {
 		}
 		positions = append(positions, r.positions(now)...)
 		s.Present = s.Present || (!b.isForeign(r.who) && (r.present(now) || r.probe(now)))
-		if r.heir != nil {
-			s.Most = max(s.Most, s.Workers+1)
-		}
 		s.Anonymous = s.Anonymous || r.mistakable
 		s.Early = s.Early || (r.who.Instance == 0 && r.life.from != 0 && now < MissedAfter)
 	}

@@ -33,15 +33,10 @@ func (b *Board) noteCall(now time.Duration, r *Reader) {
 		if other == r || !r.isWorker() {
 			continue
 		}
-		succeeds := first && slices.Equal(other.call.Keys, r.call.Keys)
-		repeatsOnlyCall := succeeds && !other.succeeded && other.life.assumed == 0 && other.life.hasOneWord()
-		other.succeeded = other.succeeded || succeeds
+		other.succeeded = other.succeeded || (first && slices.Equal(other.call.Keys, r.call.Keys))
 		switch {
 		case first && other.mayRunBeside(now, r.who, r.call):
-			other.life.assumed, other.heir = at, nil
-			if repeatsOnlyCall {
-				other.heir = r
-			}
+			other.life.assumed = at
 		case other.open == 0 && other.who != r.who && other.call.Line == r.call.Line:
 			other.call.Line = nil // it now shows the life of another
 		}
@@ -62,25 +57,6 @@ func (l *life) hear(at time.Duration) {
 		l.from, l.until = at, at
 	}
 	l.lastWord = at
-}
-
-func (l *life) hasOneWord() bool { return l.lastWord == l.from }
-
-// longestLife returns when a worker may have run.
-//
-// Take a first call, and one like it on another line. If the next comes on that line too, the first caller has not spoken
-// since the second began. So it has ended or is the second, as with any instances. Any other word may be the first's.
-func (r *Reader) longestLife(now time.Duration) life {
-	switch heir := r.heir; {
-	case heir == nil:
-	case heir.keepsLine:
-		r.life.assumed, r.heir = 0, nil
-	case heir.life.hasOneWord() && heir.probe(now):
-		return r.life // Until that is known it stays on the board, and prevents a yes.
-	default:
-		r.heir = nil
-	}
-	return life{from: r.life.from, until: max(r.life.until, r.life.assumed)}
 }
 
 // probe looks for life that takes no word, and reports whether there has lately been any.

@@ -45,15 +45,15 @@ func (c *cluster) wrongNo(client *tidewater.Client, index uint64) error {
 	return err
 }
 
-func TestAwaitCountsAWorkerThatDialsForEachCallAndRepeatsOneOnce(t *testing.T) {
+func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client, depot := c.dial(), c.startDepot("depot", "")
 		c.submit(client, 1, 10)
 		time.Sleep(enrolment)
-		for _, next := range []uint64{1, 1, 2, 2, 2} {
-			c.readAs(7, depot, next)
-		}
-		knownbug.Always(t, "`await` counts a worker twice if it dials for each `Read` and repeats one", c.wrongNo(client, 1))
+		c.readAs(7, depot, 1)
+		c.startWorker(depot, manner{instance: 7}) // It tries again at once, on a new connection.
+		time.Sleep(enrolment)
+		knownbug.Always(t, "`await` counts a worker twice if it asks for a page again on a new connection", c.wrongNo(client, 1))
 	})
 }

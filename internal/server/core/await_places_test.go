@@ -43,7 +43,7 @@ func TestAWidenedSubscriptionHoldsOnlyItsOwnKeys(t *testing.T) {
 		c.submit(client, 1, 10)
 		wide := subscribe.Applying(c.ctx, []string{"west/"})
 		for _, from := range []tidewater.Reader{c.startDepot("inside", "").Reader, c.readerAs("ada", c.startDepot("remote", ""))} {
-			for _, err := range from.Named("dispatch").Keys("west/").Subscribe(wide, tidewater.From(1)) {
+			for _, err := range from.Named("dispatch").Subscribe(wide, tidewater.From(1)) {
 				c.must(err)
 				break
 			}

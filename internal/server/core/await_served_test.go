@@ -17,34 +17,24 @@ import (
 
 func TestADeadWorkerIsMissedBesideOneThatLooksAlike(t *testing.T) {
 	for name, instance := range map[string]uint64{"no instance": 0, "one instance": 7} {
-		t.Run(name, func(t *testing.T) {
-			virtual.Test(t, func(t *testing.T) {
-				c := newCluster(t, 1)
-				client, depot := c.dial(), c.startDepot("depot", "")
-				c.submit(client, 1, 10)
-				time.Sleep(enrolment)
-				c.readAs(instance, depot, 1)
-				c.readAs(instance, depot, 1) // This one dies, and the first asks again.
-				time.Sleep(3 * time.Second)
-				c.startWorker(depot, manner{instance: instance})
-				time.Sleep(enrolment)
-				c.wantAwait(client, arrival(1, ""), "[{depot short 1}]")
+		for dead, calls := range map[string]int{"the first dies": 1, "the second dies, and the first asks again": 2} {
+			t.Run(name+", "+dead, func(t *testing.T) {
+				virtual.Test(t, func(t *testing.T) {
+					c := newCluster(t, 1)
+					client, depot := c.dial(), c.startDepot("depot", "")
+					c.submit(client, 1, 10)
+					time.Sleep(enrolment)
+					for range calls {
+						c.readAs(instance, depot, 1)
+					}
+					time.Sleep(3 * time.Second)
+					c.startWorker(depot, manner{instance: instance})
+					time.Sleep(enrolment)
+					c.wantAwait(client, arrival(1, ""), "[{depot short 1}]")
+				})
 			})
-		})
+		}
 	}
-}
-
-func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		client, depot := c.dial(), c.startDepot("depot", "")
-		c.submit(client, 1, 10)
-		time.Sleep(enrolment)
-		c.readAs(7, depot, 1)
-		c.startWorker(depot, manner{instance: 7}) // It tries again at once, on a new connection.
-		time.Sleep(enrolment)
-		c.wantAwait(client, arrival(1, ""), "yes at 1")
-	})
 }
 
 func TestAwaitMissesAWorkerThatWasStuckWhenAnotherBegan(t *testing.T) {
