@@ -6,36 +6,42 @@
   and stopped for good.
 - An operator restored, went back to v0.3.0, and later upgraded again. A receiver still had that restore's word, and stopped all cores.
 
-**Cause.** Any later word ended a core. But in neither case had the authority signed anything against the history that it ended.
+**Cause.** Any later word ends a core. But in neither case had the authority signed anything against the history that it ended.
 
-**Fix.** In these two cases a core *disputes* the word (`paxos/dispute.go`). It takes no part in agreement and serves nobody, but stores
-no end. Once every core of its list has said since that it is empty or in this history, it signs an *appeal*: its history takes
-the other's place in the order. That spreads like any history, so receivers and clients come back by themselves. A manifest that
-is signed later is above both.
+**Still open.** A fix was built, and taken out again. `TestAnUnsignedFormatOfTheFounderEndsNoAddedCores` stays marked.
 
-**Weighed.**
+## What was tried
+
+In these two cases a core *disputed* the word: it served nobody, but stored no end. Once every core of its list had said since that it was empty or in this history, it signed an
+*appeal*, by which its history took the other's place in the order. That spread like any history, so receivers came back by themselves. Both cases then passed on real processes.
+
+Independent tests and a second reading, by models, broke it again and again. In most of these the format was meant, and forgotten cores of the earlier history were switched on.
+
+| how | mended by |
+| --- | --- |
+| A stolen core appealed over the highest rank | The appeal carried that place's manifest |
+| The format had cores added, and its founder lost its disk | An added core's word could not be disputed |
+| Two histories appealed in turn without end | Nor could an appeal |
+| Founders that were empty at different times were added up | They counted only while heard |
+| A restart forgot the dispute, and both histories acknowledged | The word was stored |
+| A receiver of v0.4.0 kept the overruled word | Nothing |
+| The founder started once before its volume was mounted | Nothing |
+| The format was made on other machines, and all the old ones were switched on | Nothing |
+
+The last two undid acknowledged commands, where v0.4.0 loses none. H25 only halts, and a restore from the stopped cores' folders brings everything back.
+
+## Why no core can decide it
+
+The wrong guess was that a core's own list can show that another history runs nowhere. But the added cores see the same in two runs: a later word, and then an empty founder. In one, the operator has
+noticed a mistake. In the other, the format was meant, and its disk is away for a moment. They must go on in the first, and must not in the second. Likewise, cores that hear of a restore
+cannot see whether it runs on other machines.
+
+So only the operator can say which history is wanted. What is left to try is an appeal that the authority signs, as `found` does a restore. It would spare the copy and the new epoch, but not the operator.
+
+## Weighed before
 
 | option | why not |
 | --- | --- |
 | Rank a grown history above a format | Two forgotten cores of a wiped trial would end the real cluster |
 | Ignore the word | Both histories would acknowledge commands, which is L1. Receivers would stay with the dead one |
 | Compare epochs if one rank is 0 | The order gets cycles, and nothing tells the receivers |
-| Have the operator sign again | It needs the authority for an upgrade, and nobody would know why |
-
-An appeal is a new kind of PEM block, which v0.4.0 skips, so it needs no format. A receiver of v0.4.0 stays with the dead history until it is upgraded.
-
-**Wrong guess.** That an empty core's status could be dated by its echo, as a peer's is. It drops the statuses of an epoch that it has not joined, so it
-echoes nothing. It now counts once it is still heard 2 s after the word.
-
-A second reading, by a model, found that an appeal named its place by a bare rank. A stolen core could so have outranked every later restore. It now carries that place's manifest.
-
-An independent test then broke "the other runs nowhere". A format was meant, and had cores added. When its founder lost its disk, the forgotten cores of the earlier history
-appealed and ended it. With the founder's credentials running twice, both appealed in turn without end. So a word that an added core has signed now ends the earlier history, as in
-v0.4.0, and counts above an appeal. And no appeal over a format is disputed. That test also added up founders that had been empty at different times, so an empty
-core now counts only while it is heard. It left one thing: a receiver of v0.4.0 keeps the overruled word, and ends the cores if those are rolled back, as it would have at once.
-
-**Tests.** `core/dispute_test.go`, and `TestAnAppealTakesACoreAndYieldsToALaterHistory`. The marked test wanted the added cores ready beside the
-formatted founder, which would be two live histories. Its successor wants them to wait, and then to serve every command.
-
-**Cost.** Commits pause from such a word until all cores have answered. The word is stored within 250 ms, in `dispute.pem`. At first it was not, so cores that
-restarted while the founder was down went on. The second case goes by the epochs' clocks.

@@ -34,9 +34,8 @@ type founding struct {
 	sure Set
 	// blankAt is when a core was last found to be Blank.
 	blankAt time.Duration
-	// latest is the highest history that is known to count, since latestAt. A draft needs a manifest above spentRank.
+	// latest is the highest history that is known to count. A draft needs a manifest above spentRank.
 	latest    record.History
-	latestAt  time.Duration
 	spentRank uint64
 	listenFor time.Duration
 }
@@ -174,7 +173,7 @@ func (n *Node) foundedByOthers() (record.Charter, bool) {
 		charter := n.founding.charters[c]
 		alike := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == charter })
 		enough := n.view.majorityIn(alike) || n.witnessedBy(alike, charter) || alike|n.inStage(record.Blank) == n.view.Others()
-		if enough && !n.founding.latest.Replaces(charter.ID()) {
+		if enough && !n.founding.latest.ID().After(charter.ID()) {
 			return charter, true
 		}
 	}
@@ -234,7 +233,7 @@ func (n *Node) drawNumber() {
 	if agreed|n.inStage(record.Blank) != n.view.Others() || !n.view.majorityIn(agreed|Only(self)) || (agreed|Only(self)).First() != self {
 		return
 	}
-	floor := max(next.Epoch.Parent, next.Opener.Branch.Number, f.latest.Epoch.Number, f.latest.Place().Epoch)
+	floor := max(next.Epoch.Parent, next.Opener.Branch.Number, f.latest.Epoch.Number)
 	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(floor, n.draw())
 	if next.Opener.Number > 0 {
 		// Epochs' numbers rise faster than clients can register, so two restores of

@@ -6,7 +6,6 @@ package paxos
 // signatures. Once a core is Founded, it signs that the manifest counts, and that word spreads through all nodes and
 // clients. Histories are ordered by record.HistoryID, and a core that is told of a later one than its own ends: it
 // stores that, and never votes, serves or sends again. A manifest that no majority has founded ends nobody.
-// dispute.go has the two cases in which a core waits instead.
 //
 // The authority signs for each draft, by a call or into its folder, and only drafts that it has signed for settle on
 // the highest of their manifests. A draft cannot tell whether its manifest was spent while it was away, so it lends none.
@@ -17,7 +16,6 @@ package paxos
 
 import (
 	"cmp"
-	"math"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -43,7 +41,7 @@ func (n *Node) shareManifest(theirs record.Charter) {
 // WantedManifest returns, for a draft, its origin and its cores, with the highest rank that it has heard of.
 func (n *Node) WantedManifest() record.Manifest {
 	f, list := &n.founding, &n.members.applied
-	m := record.Manifest{Rank: max(f.charter.Manifest.Rank, f.latest.Place().Rank, f.spentRank), Origin: f.charter.Origin(), Generation: list.Generation}
+	m := record.Manifest{Rank: max(f.charter.Manifest.Rank, f.latest.Manifest.Rank, f.spentRank), Origin: f.charter.Origin(), Generation: list.Generation}
 	for place, seat := range list.With(n.me.Spares).Seats {
 		m.Cores[place] = record.Hint{Name: seat.Name, Address: seat.Address, Since: seat.Since}
 	}
@@ -53,7 +51,7 @@ func (n *Node) WantedManifest() record.Manifest {
 // authorized reports whether a draft's manifest can still make it the cluster's history.
 func (n *Node) authorized() bool {
 	f := &n.founding
-	return f.charter.Manifest.Rank > f.spentRank && f.charter.Manifest.Rank >= f.latest.Place().Rank
+	return f.charter.Manifest.Rank > f.spentRank && f.charter.Manifest.Rank >= f.latest.Manifest.Rank
 }
 
 // asFound returns a list with the addresses in the manifest, if it is the one that came with the backup. Cores
@@ -72,14 +70,14 @@ func (n *Node) asFound(list facts.Cores) facts.Cores {
 
 // LearnHistory takes a history that counts.
 func (n *Node) LearnHistory(h record.History) {
-	if f := &n.founding; h.After(f.latest) {
-		f.latest, f.latestAt = h, math.MaxInt64 // The next Poll dates it, since the process may have been paused since the last.
+	if f := &n.founding; h.ID().After(f.latest.ID()) {
+		f.latest = h
 	}
 	n.endIfReplaced()
 }
 
 func (n *Node) endIfReplaced() {
-	if f := &n.founding; n.founded() && f.latest.Replaces(f.charter.ID()) && !n.mayDispute(f.charter.ID(), &n.members.known) {
+	if f := &n.founding; n.founded() && f.latest.ID().After(f.charter.ID()) {
 		n.end(f.latest)
 	}
 }
@@ -102,9 +100,7 @@ func (n *Node) end(successor record.History) {
 }
 
 // Quorate reports whether this core is in touch with a quorum of a history that is not known to be replaced.
-func (n *Node) Quorate() bool {
-	return n.Seated() && !n.Ended() && !n.Disputed() && n.view.Quorum(n.view.Voters())
-}
+func (n *Node) Quorate() bool { return n.Seated() && !n.Ended() && n.view.Quorum(n.view.Voters()) }
 
 func (n *Node) seating() Seating {
 	return Seating{

@@ -201,7 +201,7 @@ func (n *Node) receiveSeating(s Seating) {
 			s.Last.Branch.Number >= n.seq.Last().Branch.Number // see View.furthestTold
 	case own.Stage != record.Blank:
 		later = later && s.Charter.Stage == record.Founded && mayJoin(n.view.Self, own, s.Charter)
-	case n.founding.latest.Replaces(theirs) && !n.mayDispute(theirs, &s.Cores):
+	case n.founding.latest.ID().After(theirs):
 		later = false
 	case (theirs.Epoch == 0) != (m.knownIn.Epoch == 0):
 		later = theirs.Epoch != 0

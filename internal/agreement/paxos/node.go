@@ -243,7 +243,6 @@ func (n *Node) Poll(now time.Duration) Effects {
 	if n.replaced {
 		return Effects{Err: ErrReplaced}
 	}
-	n.founding.latestAt = min(n.founding.latestAt, now)
 	if !n.Seated() || n.Ended() {
 		n.tellSeating()
 		n.out.WakeAt = now + maxPlanEvery
@@ -256,7 +255,7 @@ func (n *Node) Poll(now time.Duration) Effects {
 	if !n.founded() {
 		n.found()
 	}
-	if n.founded() && !n.Ended() && !n.Disputed() {
+	if n.founded() && !n.Ended() {
 		if err := n.checkBranch(); err != nil {
 			return Effects{Err: err}
 		}

@@ -105,11 +105,6 @@ func (h HistoryID) After(other HistoryID) bool {
 	return cmp.Or(cmp.Compare(h.Rank, other.Rank), cmp.Compare(h.Epoch, other.Epoch)) > 0
 }
 
-// MayAppeal reports whether the authority cannot have meant a later place to end h. paxos/dispute.go says why.
-func (h HistoryID) MayAppeal(over HistoryID) bool {
-	return h.Rank == 0 && h.Epoch > over.Epoch || h.Rank == FirstRank && over.Rank == FirstRank
-}
-
 // History is a manifest that counts: a core has signed that a majority has founded an epoch under it.
 // The zero History is none.
 type History struct {
@@ -117,63 +112,10 @@ type History struct {
 	Epoch    stream.Epoch
 	// Signer is the core's certificate, in DER.
 	Signer, Signature string
-	// Appeal is zero as a rule. It is no part of the History's own encoding.
-	Appeal Appeal
-	// Grown is for whoever has checked the signer to set. It says that a history under the first manifest has
-	// had a core added, which takes the authority.
-	Grown bool
 }
 
-// Appeal is the signer's word that its history goes on in the place of a later one, which runs nowhere.
-type Appeal struct {
-	// Manifest and Epoch are that one's, so no appeal reaches a rank that the authority has not signed.
-	Manifest Manifest
-	Epoch    uint64
-	// Round counts the appeals that its place has had.
-	Round     uint64
-	Signature string
-}
-
-// Over returns the place that the appeal takes.
-func (a Appeal) Over() HistoryID { return HistoryID{a.Manifest.Rank, a.Epoch} }
-
-// Statement returns what the core signs, after the statement of its History.
-func (a Appeal) Statement() []byte {
-	return codec.AppendUint(codec.AppendUint(a.Manifest.Append(nil), a.Epoch), a.Round)
-}
-
-// Append appends the statement, and the signature as bytes.
-func (a Appeal) Append(b []byte) []byte {
-	return codec.AppendBytes(append(b, a.Statement()...), a.Signature)
-}
-
-// ReadAppeal reads what Appeal.Append wrote.
-func ReadAppeal(r *codec.Reader) Appeal {
-	return Appeal{Manifest: ReadManifest(r), Epoch: r.Uint(), Round: r.Uint(), Signature: string(r.Bytes())}
-}
-
-// ID names the history.
+// ID returns the history's place among the others.
 func (h History) ID() HistoryID { return HistoryID{h.Manifest.Rank, h.Epoch.Number} }
-
-// Place returns its place among the others.
-func (h History) Place() HistoryID { return cmp.Or(h.Appeal.Over(), h.ID()) }
-
-// After reports whether h is a later word than another.
-func (h History) After(other History) bool {
-	switch {
-	case h.Place() != other.Place():
-		return h.Place().After(other.Place())
-	case h.Grown != other.Grown:
-		return h.Grown
-	case h.Appeal.Round != other.Appeal.Round:
-		return h.Appeal.Round > other.Appeal.Round
-	default:
-		return h.ID().After(other.ID())
-	}
-}
-
-// Replaces reports whether by this word a history must not go on.
-func (h History) Replaces(id HistoryID) bool { return id != h.ID() && !id.After(h.Place()) }
 
 // Statement returns what the core signs: the manifest, and the epoch.
 func (h History) Statement() []byte { return h.Epoch.Append(h.Manifest.Append(nil)) }

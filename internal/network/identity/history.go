@@ -11,7 +11,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
@@ -70,31 +69,17 @@ func (c cluster) HighestManifest(pem []byte) (highest record.Manifest) {
 }
 
 // SignHistory is a core's word that a majority has founded an epoch under a manifest.
-func (c *Credentials) SignHistory(m record.Manifest, epoch stream.Epoch) (record.History, error) {
-	return c.SignAppeal(m, epoch, record.Appeal{})
-}
-
-// SignAppeal is SignHistory with an appeal, unless that is zero.
-func (c *Credentials) SignAppeal(m record.Manifest, epoch stream.Epoch, appeal record.Appeal) (h record.History, err error) {
+func (c *Credentials) SignHistory(m record.Manifest, epoch stream.Epoch) (h record.History, err error) {
 	c.mu.Lock()
 	cert := c.cert
 	c.mu.Unlock()
-	key := cert.PrivateKey.(*ecdsa.PrivateKey)
-	h = record.History{Manifest: m, Epoch: epoch, Signer: string(cert.Leaf.Raw), Appeal: appeal}
-	h.Signature, err = sign(key, historyBlock, h.Statement())
-	if err == nil && appeal != (record.Appeal{}) {
-		h.Appeal.Signature, err = sign(key, appealBlock, appealStatement(h))
-	}
+	h = record.History{Manifest: m, Epoch: epoch, Signer: string(cert.Leaf.Raw)}
+	h.Signature, err = sign(cert.PrivateKey.(*ecdsa.PrivateKey), historyBlock, h.Statement())
 	return h, err
 }
 
-func appealStatement(h record.History) []byte { return append(h.Statement(), h.Appeal.Statement()...) }
-
 // HistoryPEM returns a history as it is stored and sent, or nothing for the zero one.
 func HistoryPEM(h record.History) []byte {
-	if h.Appeal != (record.Appeal{}) {
-		return appendPEM(nil, appealBlock, h.Appeal.Append(h.Append(nil)))
-	}
 	if h.Manifest.Rank == 0 {
 		return nil
 	}
@@ -112,22 +97,14 @@ func (c *Credentials) History() record.History {
 // A revoked core's word is no error, since whoever passed it on may not know yet. But it is not
 // taken, and if it was taken before, another core's word of the same history replaces it.
 func (c *Credentials) AddHistory(pem []byte) (news bool, _ error) {
-	appeals := blocksOf(pem, appealBlock)
-	blocks := slices.Concat(appeals, blocksOf(pem, historyBlock))
+	blocks := blocksOf(pem, historyBlock)
 	if len(blocks) == 0 {
 		return false, nil
 	}
 	in := codec.NewReader(blocks[0])
 	h := record.ReadHistory(in)
-	if len(appeals) > 0 {
-		h.Appeal = record.ReadAppeal(in)
-	}
 	if err := in.Close(); err != nil {
 		return false, fmt.Errorf("a history: %w", err)
-	}
-	if h.Manifest.Rank == record.FirstRank && len(appeals) == 0 {
-		signer, err := x509.ParseCertificate([]byte(h.Signer)) // It is checked before the word is taken.
-		h.Grown = err == nil && seatIn(signer).Ticket != 0
 	}
 	return c.addHistory(h)
 }
@@ -135,8 +112,8 @@ func (c *Credentials) AddHistory(pem []byte) (news bool, _ error) {
 func (c *Credentials) addHistory(h record.History) (added bool, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	renews := h.ID() == c.history.ID() && h.Appeal.Over() == c.history.Appeal.Over() && c.checkRevoked(c.historySigner) != nil
-	if !h.After(c.history) && !renews {
+	renews := h.ID() == c.history.ID() && c.checkRevoked(c.historySigner) != nil
+	if !h.ID().After(c.history.ID()) && !renews {
 		return false, nil
 	}
 	signer, err := c.checkHistory(h)
@@ -151,13 +128,8 @@ func (c *Credentials) addHistory(h record.History) (added bool, _ error) {
 }
 
 func (c *Credentials) checkHistory(h record.History) (signer Peer, _ error) {
-	appeals := h.Appeal != record.Appeal{}
-	former := appeals && h.Manifest == record.Manifest{} // A history from before format 5 has none.
-	if !former && !signedBy(c.root, manifestBlock, h.Manifest.Statement(), h.Manifest.Signature) {
+	if !signedBy(c.root, manifestBlock, h.Manifest.Statement(), h.Manifest.Signature) {
 		return Peer{}, errors.New("a history's manifest is not signed by this cluster's authority")
-	}
-	if over := h.Appeal.Manifest; appeals && (!h.ID().MayAppeal(h.Appeal.Over()) || !signedBy(c.root, manifestBlock, over.Statement(), over.Signature)) {
-		return Peer{}, errors.New("an appeal is for a place that the authority has not signed, or that it may not take")
 	}
 	cert, err := x509.ParseCertificate([]byte(h.Signer))
 	if err == nil {
@@ -168,9 +140,6 @@ func (c *Credentials) checkHistory(h record.History) (signer Peer, _ error) {
 	}
 	if signer.Role != Core || h.Epoch.Number == 0 || !signedBy(cert, historyBlock, h.Statement(), h.Signature) {
 		return Peer{}, fmt.Errorf("a history in the name of %s is not one that a core has founded", signer)
-	}
-	if appeals && !signedBy(cert, appealBlock, appealStatement(h), h.Appeal.Signature) {
-		return Peer{}, fmt.Errorf("an appeal in the name of %s is not signed by that core", signer)
 	}
 	return signer, nil
 }

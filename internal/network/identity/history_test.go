@@ -101,38 +101,3 @@ func TestOnlyFoundersCarryTheFirstManifest(t *testing.T) {
 		t.Errorf("a receiver has %+v", first)
 	}
 }
-
-func TestAnAppealTakesACoreAndYieldsToALaterHistory(t *testing.T) {
-	ours := identitytest.New(t, 1)
-	holder, restored := ours.Credentials(identity.Client, "app"), historyOf(t, ours, ours.Core(0), 2, 50)
-	appealOf := func(signer *identity.Credentials, over record.History) record.History {
-		appeal := record.Appeal{Manifest: over.Manifest, Epoch: over.Epoch.Number, Round: 1}
-		h, err := signer.SignAppeal(record.Manifest{}, stream.Epoch{Number: 60, FirstIndex: 1}, appeal)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return h
-	}
-	good := appealOf(ours.Core(0), restored)
-	raised, unsigned := good, restored
-	raised.Appeal.Round++
-	unsigned.Manifest.Rank = 1 << 60
-	for i, step := range []struct {
-		history       record.History
-		news, refused bool
-	}{
-		{restored, true, false},
-		{appealOf(ours.Credentials(identity.Receiver, "depot"), restored), false, true},
-		{appealOf(ours.Core(0), unsigned), false, true},
-		{appealOf(ours.Core(0), historyOf(t, ours, ours.Core(0), 2, 70)), false, true},
-		{raised, false, true},
-		{good, true, false},
-		{restored, false, false},
-		{historyOf(t, ours, ours.Core(0), 3, 40), true, false},
-		{good, false, false},
-	} {
-		if news, err := holder.AddHistory(identity.HistoryPEM(step.history)); news != step.news || (err != nil) != step.refused {
-			t.Errorf("step %d gives the news %v and the error %v", i, news, err)
-		}
-	}
-}

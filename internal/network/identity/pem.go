@@ -17,7 +17,6 @@ const (
 	revocationBlock  = "TIDEWATER REVOCATION"
 	manifestBlock    = "TIDEWATER MANIFEST"
 	historyBlock     = "TIDEWATER HISTORY"
-	appealBlock      = "TIDEWATER APPEAL"
 )
 
 var byteOrderMark = []byte("\ufeff")

@@ -250,7 +250,7 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 			}
 		}
 	}
-	wanted.Rank = max(wanted.Rank, f.client.Credentials.History().Place().Rank)
+	wanted.Rank = max(wanted.Rank, f.client.Credentials.History().Manifest.Rank)
 	for place, hint := range wanted.Cores {
 		wanted.Cores[place].Address = f.addressOf(hint)
 		wanted.Moved = wanted.Moved || wanted.Cores[place] != hint

@@ -274,7 +274,7 @@ func (c *Core) run(watchArchives func(context.Context)) {
 	for _, job := range []func(context.Context){
 		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.steward.Run,
 		c.keeper.Run, c.checkGuess, c.tellLosses, c.answerBackups, c.fleet.Run,
-		c.showSpare, c.noteReach, c.settleDisputes, c.reachFirstFormat, watchArchives,
+		c.showSpare, c.noteReach, c.reachFirstFormat, watchArchives,
 	} {
 		group.Go(func() { job(c.ctx) })
 	}

@@ -26,8 +26,6 @@ func (c *Core) whyWithhold() error {
 		return errUnfounded
 	case c.machine.Ended():
 		return errEnded
-	case c.machine.Disputed():
-		return errUnchecked
 	case !c.machine.Seated():
 		return errUnseated
 	case c.standing.unconfirmed:
@@ -79,13 +77,4 @@ func (c *Core) whyEnded() string {
 	return "the cluster goes on without this core, in another epoch: a format, a restore or a rollback has replaced its history for good. " +
 		"Its data folder may have the only copy of commands, so keep that. If this was a mistake, restore from it. " +
 		"Otherwise stop this core, and give it a new, empty folder if the cluster lists it"
-}
-
-func (c *Core) whyDisputed() string {
-	text := "a node has told of another history, which the authority did not sign in the place of this one"
-	if rivals := c.machine.Rivals(); rivals != 0 {
-		text += fmt.Sprintf(", and %s may hold it. To go on with this one, start or reconnect those cores, and give any that was "+
-			"formatted or restored by mistake a new, empty folder; keep its old one. To go on with the other, stop this core", c.list(rivals))
-	}
-	return text
 }

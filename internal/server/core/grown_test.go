@@ -4,6 +4,7 @@ package core_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/node"
@@ -246,6 +248,21 @@ func TestAFormatOfTheOnlyFounderWaitsForTheAuthority(t *testing.T) {
 		}
 		g.awaitReady(0)
 	})
+}
+
+func TestAnUnsignedFormatOfTheFounderEndsNoAddedCores(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0, 1, 2)
+		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
+		time.Sleep(5 * stream.Promise)
+		if g.startBothAdded() {
+			failure = errors.New("the cores that have every command have stopped for good")
+			g.awaitWaiting(1, "may have the only copy of commands, so keep that")
+		}
+	})
+	knownbug.Always(t, "A mistaken format or an abandoned restore can stop healthy cores", failure)
 }
 
 func TestAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {

@@ -6,14 +6,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
@@ -27,7 +25,6 @@ func (c *Core) mountHistory() {
 	c.node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
 	c.node.OnHistory(c.hearHistory)
 	c.node.OnRevocation(func() { c.tellHistory(c.log.Charter()) }) // That of the last signer voids its word.
-	c.recallDispute()
 	c.hearHistory()
 	c.tellHistory(c.log.Charter())
 }
@@ -42,52 +39,15 @@ func (c *Core) hearHistory() {
 
 // tellHistory spreads the word that a charter's manifest counts, or the word that has ended it.
 func (c *Core) tellHistory(charter record.Charter) {
-	var appeal record.Appeal
-	if latest := c.node.Credentials().History(); latest.ID() == charter.ID() {
-		appeal = latest.Appeal
-	}
-	c.tellAppeal(charter, appeal)
-}
-
-// tellAppeal is tellHistory with an appeal, unless that is zero.
-func (c *Core) tellAppeal(charter record.Charter, appeal record.Appeal) {
 	history, err := charter.Successor, error(nil)
 	if charter.Stage == record.Founded && !charter.Ended {
-		history, err = c.node.Credentials().SignAppeal(charter.Manifest, charter.Epoch, appeal)
+		history, err = c.node.Credentials().SignHistory(charter.Manifest, charter.Epoch)
 	}
 	if err == nil {
 		err = c.node.LearnHistory(identity.HistoryPEM(history))
 	}
 	if err != nil {
 		c.node.Logger().Error("cannot tell other nodes which history counts", "error", err)
-	}
-}
-
-// recallDispute keeps a restart from ending a dispute.
-func (c *Core) recallDispute() {
-	word, err := c.log.Dispute()
-	if err := errors.Join(err, c.node.LearnHistory(word)); err != nil {
-		c.node.Logger().Warn("cannot use the saved word of another history, so it must come from other nodes", "error", err)
-	}
-}
-
-// settleDisputes stores the word that the core disputes, and signs an appeal whenever one is due.
-func (c *Core) settleDisputes(ctx context.Context) {
-	var kept record.History
-	for ctx.Err() == nil {
-		_ = wake.After(ctx, houseEvery) // A core that stops has a last turn.
-		latest := c.node.Credentials().History()
-		c.mu.Lock()
-		appeal, due := c.machine.Appeal()
-		matters := c.machine.Disputed() || latest.Appeal != record.Appeal{}
-		c.mu.Unlock()
-		if matters && latest != kept && c.log.KeepDispute(identity.HistoryPEM(latest)) == nil { // or the next turn does
-			kept = latest
-		}
-		if due {
-			c.announce(slog.LevelWarn, "no core holds the later history that a node has told of, so this one goes on")
-			c.tellAppeal(c.log.Charter(), appeal)
-		}
 	}
 }
 

@@ -108,8 +108,6 @@ func (c *Core) whyAway(v *paxos.View) string {
 	switch strangers := c.machine.Strangers(); {
 	case c.machine.Ended():
 		return c.whyEnded()
-	case c.machine.Disputed():
-		return c.whyDisputed()
 	case !c.machine.Seated():
 		return "this core is not in the list of cores that it knows. If it was removed, stop it. If it was just added, it waits for another core to reach it"
 	case (v.Leaving || v.Learners.Has(c.self)) && c.machine.Cores().Seats[c.self].Leaving:
