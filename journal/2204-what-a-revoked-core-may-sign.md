@@ -20,6 +20,9 @@ cryptographic hash over the log, which the authority signs into each revocation 
 revocations, which no format may change. A second reading, by a model, names a writer's countersignature as a fix left to try.
 Test, expected to fail: `TestAnArchiveThatARevokedCoreHasDatedBackIsRefused`.
 
+An independent test by a model also found that a later revocation without a date takes the place of one with a date. So
+`cores replace` after `revoke` lets a forgery pass again. That stays open too.
+
 **Cost.** One more run is read when an archive is opened with credentials that have any revocation.
 
 **Test.** `TestAnArchiveThatACoreSignedAfterItsRevocationIsRefused`.
