@@ -55,7 +55,7 @@ func TestACoreThatReturnsVotesBeforeItsBacklogHasCome(t *testing.T) {
 	if !slices.Contains(s.cores[0].decided, 8) {
 		failure = errors.New("two sure cores of three have committed nothing in 2 s")
 	}
-	knownbug.Always(t, "Until `finalize`, commits wait while a core that they need catches up", failure)
+	knownbug.Always(t, "Commits can wait while a core that they need catches up", failure)
 	s.loses = nil
 	s.talk(0, 2)
 	if !slices.Contains(s.cores[0].decided, 8) {

@@ -11,7 +11,7 @@ import (
 func (c *Core) mountArchives() func(context.Context) {
 	return service.Mount(service.Core{
 		Node: c.node, Log: c.history, Pacer: &c.history.pacer, Facts: c.storedFacts, Decide: c.decide,
-		Announce: c.relay.SetArchive, HasSnapshot: c.keeper.Has,
+		Announce: c.relay.SetArchive, HasSnapshot: c.keeper.Has, Filling: c.filling,
 		Addresses: func() []string { return c.seats.Load().Public() },
 		Standing: func() (string, error) {
 			c.mu.Lock()

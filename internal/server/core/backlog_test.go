@@ -22,6 +22,9 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/archivetest"
+	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
@@ -184,4 +187,28 @@ func TestAPublicationWaitsForACoreThatIsCatchingUp(t *testing.T) {
 		c.must(err)
 		c.awaitSnapshotFile(2, 1)
 	})
+}
+
+func TestAnArchiveGivesUpNoSkippedCommand(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, fill := withSkip(t, nothing)
+		source := remote.New(c.ctx, c.authority.Credentials(identity.Operator, "archiver"), onlyToThird{c.net}, c.addresses[2:])
+		writer := archive.Writer{Store: new(archivetest.Store), Source: source, Patience: time.Minute}
+		writer.AcceptGap = func(gap archive.Gap, why *archive.LackError) error {
+			t.Errorf("it gives up %+v, since %v", gap, why)
+			return nil
+		}
+		time.AfterFunc(2*stream.Promise, fill)
+		_, err := writer.Once(c.ctx)
+		c.must(err)
+	})
+}
+
+type onlyToThird struct{ transport.Network }
+
+func (n onlyToThird) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if !strings.Contains(address, ".3:") {
+		return nil, syscall.EHOSTUNREACH
+	}
+	return n.Network.Dial(ctx, address)
 }

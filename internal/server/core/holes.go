@@ -15,15 +15,16 @@ import (
 // readForSearch keeps a repeat from being called expired while its block may come.
 func (c *Core) readForSearch(number uint64) (stream.Block, error) {
 	block, err := c.log.ReadBlock(number)
-	if !errors.Is(err, store.ErrDamaged) {
-		return block, err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.machine.Filling() {
+	if errors.Is(err, store.ErrDamaged) && c.filling() {
 		return block, intake.ErrComing
 	}
 	return block, err
+}
+
+func (c *Core) filling() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.machine.Filling()
 }
 
 // noteWanted takes the error that a reader has met. It never blocks.

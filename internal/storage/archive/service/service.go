@@ -51,6 +51,8 @@ type Core struct {
 	Decide func(context.Context, facts.Motion) error
 	// Standing says why the log may not grow, and why it may not be of the history that counts.
 	Standing func() (away string, withheld error)
+	// Filling reports whether another core may yet fill a hole of Log.
+	Filling func() bool
 	// HasSnapshot reports whether Log has a good copy of one.
 	HasSnapshot func(stream.Snapshot) bool
 	// Addresses returns the cores', once the log has the list.
@@ -212,6 +214,9 @@ func (s *Service) ReadRuns(ctx context.Context, r *connect.Request[v1.ReadRunsRe
 	wanted := archive.Range{Epoch: r.Msg.GetEpoch(), First: max(r.Msg.GetFirstBlock(), 1), Last: r.Msg.GetLastBlock()}
 	err = source.Stream(ctx, wanted, sender)
 	if lack, is := errors.AsType[*archive.LackError](err); is {
+		if !lack.Trimmed && s.core.Filling() { // A writer may give up what it is told is lacking.
+			return toConnect(errors.New("the core is still fetching those blocks from the others; try again"))
+		}
 		return out.Send(&v1.ReadRunsResponse{
 			LackedBlock: lack.End.Block, LackedBeforeIndex: lack.End.NextIndex, Trimmed: lack.Trimmed,
 		})
