@@ -9,6 +9,9 @@
 **Fix.** `loader.choose` takes no snapshot from a stale list, and waits. Nodes and the Go client share that function, so it holds for `Subscribe`, `Read` and embedded
 receivers. `NewestSnapshot` says `stale`, as before. A node takes up to 4 s to notice a cut, so `snapshots withdraw` waits that long before it ends.
 
+**A test of this fix,** by another model, restarted a receiver beside the cut-off core. It was handed the last tick, took that for fresh, and served the snapshot. A first tick now counts
+only once a later one follows, or a core says that it is in touch. A receiver that only neighbors feed waits a second or two longer for that.
+
 **Cost.** During a partition no application starts from a snapshot on the minority's side. One that needs none still starts. A load that has begun goes on.
 
 **Limits.** This is a lease and no read index. It rests on a core missing the others within 2 s, which forced tuning can delay, and on ticks not being held back by

@@ -123,6 +123,9 @@ func (r *Relay) receive(id gossip.Conn, l *link, in incoming) error {
 	default:
 		if status, ok := f.message.(*gossip.Status); ok {
 			r.remind(r.links[id], status.TickStamp)
+			if l.Peer().Role == identity.Core {
+				r.offer.hearCore(status)
+			}
 		}
 		r.machine.Receive(now, id, f.message)
 	}

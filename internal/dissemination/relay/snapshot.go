@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -27,6 +28,10 @@ type offer struct {
 	// epoch is that of the last tick to name it, which came at heardAt. A core sets neither.
 	epoch   stream.Epoch
 	heardAt time.Duration
+	// Ticks have come with no long gap since firstAt. The first may be any node's last, however old. So the
+	// catalog is vouched for only by a later one, or by a core's word that it is in touch.
+	firstAt time.Duration
+	vouched bool
 	// outdated says that this core has yet to check it, or to fetch what it lists.
 	outdated bool
 }
@@ -34,8 +39,16 @@ type offer struct {
 // hear takes a tick's word, on a receiver.
 func (o *offer) hear(now time.Duration, t stream.Tick) {
 	if !t.CatalogPending && (t.Epoch != o.epoch || t.Catalog.Version >= o.Version || now-o.heardAt > offerStands) {
-		*o = offer{Catalog: t.Catalog, epoch: t.Epoch, heardAt: now}
+		if t.Epoch != o.epoch || now-o.heardAt > stream.Promise {
+			*o = offer{epoch: t.Epoch, firstAt: now}
+		}
+		o.Catalog, o.heardAt, o.vouched = t.Catalog, now, o.vouched || now-o.firstAt >= tickInterval/2
 	}
+}
+
+// hearCore takes a core's Status, which follows its tick.
+func (o *offer) hearCore(s *gossip.Status) {
+	o.vouched = o.vouched || len(s.Offers) > 0 && s.Offers[0][0].Fed
 }
 
 // OfferCatalog tells the fleet of a core's snapshots. While the catalog is outdated, the
@@ -53,7 +66,7 @@ func (r *Relay) Line(ctx context.Context, application string) (_ []subscribe.Sna
 	for {
 		now := r.lock()
 		offer, epoch, closed := r.offer, r.epoch, r.closed
-		stale = r.outOfTouch(now) || r.source == nil && now-offer.heardAt > stream.Promise
+		stale = r.outOfTouch(now) || r.source == nil && (!offer.vouched || now-offer.heardAt > stream.Promise)
 		r.unlock()
 		if closed {
 			return nil, false, subscribe.ErrClosed

@@ -270,6 +270,7 @@ func TestANodeThatIsCutOffOffersNoWithdrawnSnapshot(t *testing.T) {
 		}
 		c.stop(1, 2) // For all that the first can tell, they go on, and withdraw it.
 		time.Sleep(subscribe.OfferLapses)
+		nodes = append([]string{c.receiver().Addr()}, nodes...) // it is handed the last tick
 		for _, address := range nodes {
 			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 			reader := c.subscriber(address).FromSnapshot(func(tidewater.Snapshot, io.Reader) error {
