@@ -32,4 +32,10 @@ The two words were first fields that took no byte while unset. `TestNodesSkipThe
 **Cost.** A sliced piece is copied once more at each end, and encrypted for each link. A snapshot starts with a small window. On a long link that loses packets, bulk beside a live stream
 gets about what one connection carries. A live stream that fills the line for good leaves the depot's other readers nothing.
 
+A crowd pays too. With 24 depots that loaded 48 MiB in the lab, on a saturated machine, the cores sent 5.2 and 5.8 copies for 1.8 and 1.7, and the load took 24 and 16 s for 14 and 12.
+The first of those runs also had a p99 of 6.4 s from submit to delivery. Neither was traced. Staged in one zone, the copies stay the same, and the load takes a quarter longer.
+
+**Still open on long lines.** All figures above are for a round trip of nearly 0. An independent test of this fix, by a model, added 150 ms, and was late in 12 runs of 12, by up to 4.1 s.
+The links then open strands, on which bulk goes whole unless the same parent feeds a live lane. The marked `TestTheLiveStreamGoesFirstOnAThinAndLongLine` is late with one parent, so there is another cause too.
+
 **Tests.** `precedence_test.go` has lines of 1 to 100 Mbit/s, and stages each rule by hand, the 4 s within which a new reader counts as live too. `TestSlicesThatMakeNoSignedPieceAreRefused` has bad slices.

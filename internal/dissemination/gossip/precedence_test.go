@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -21,9 +22,9 @@ func largeUpTo(last uint64) func(uint64) int {
 
 // shareALine has a depot follow a thin stream while a second reader fetches a run, or old blocks. It returns an
 // error if the first reader is late.
-func shareALine(t *testing.T, mbit int, run bool) error {
+func shareALine(t *testing.T, mbit int, run bool, options ...func(*rig)) error {
 	const history, seconds = 10_000, 20
-	r := newRig(t, 1, withHistory(history), withBodies(largeUpTo(history)))
+	r := newRig(t, 1, append(options, withHistory(history), withBodies(largeUpTo(history)))...)
 	r.source.uplink = mbit * 1e6 / 8
 	depot := r.nodes[1]
 	live := depot.open(1, firstIndexOf(history+1))
@@ -169,4 +170,9 @@ func TestALiveReaderThatStartsWhileOldLogCrawlsIsOnTime(t *testing.T) {
 	if r.publish(500); !live.reached(r.archive.Last-200) || live.longestGap > stream.Promise {
 		t.Errorf("it got %d blocks, and waited %v for one", len(live.numbers), live.longestGap)
 	}
+}
+
+func TestTheLiveStreamGoesFirstOnAThinAndLongLine(t *testing.T) {
+	late := shareALine(t, 1, true, func(r *rig) { r.delay = 75 * time.Millisecond })
+	knownbug.Always(t, "On a thin and long line, a snapshot or old log makes a depot's other readers late", late)
 }
