@@ -9,3 +9,5 @@ so an issue that fails changes none. An issue without `--renew` that drops the r
 For a file of v0.4.0 that has left the folder there is no record, and the command says so.
 
 **Tests.** `TestARenewalKeepsTheRightsOfAFileThatWasTakenOut`, `TestARenewalKeepsTheHostsAndTheZoneOfAFileThatWasTakenOut`.
+
+v0.4.0 does not keep that record, so after a rollback it may be old, and nothing can show that. A renewal that goes by it says so.

@@ -7,3 +7,5 @@
 **Fix.** It asks each node for them beside its status. Afterwards it drops the answers of revoked machines, and the nodes that only those have named.
 
 **Test.** `TestStatusShowsNoRevokedMachineAsACore`.
+
+At first a call that the revocation had cut showed as a closed connection, as an independent test by a model found. It now shows as revoked.

@@ -12,3 +12,13 @@ A replacement that v0.4.0 has prepared left no former file, and is still taken t
 **Test.** `TestARenewalAfterAnUnusedSpareFitsTheRunningCore`. It now runs a node, since the folder alone cannot know.
 
 **Cost.** The first new key after a replacement needs a node in reach.
+
+## What an independent test of this, by a model, found
+
+| bug | fix |
+| --- | --- |
+| A spare that started later did not revoke the former machine's new key | That key is dated just after the old one, and so before the spare's revocation |
+| `found` lacked the running machine's renewal | It reads `machines/` too |
+| Without a spare's file, `issue --renew` made one that stopped the core | It refuses |
+
+The same test shows all three.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +86,8 @@ func TestARefusedAddLeavesItsRequestUnused(t *testing.T) {
 	succeeds(t, "", "cores", "add", "new", "127.0.0.1:1", "--request", request, "--dir", d.dir)
 	another := written(t, succeeds(t, "", "credentials", "request", "--credentials", t.TempDir()+"/new.pem", "new"))
 	fails(t, "with another key", "", "cores", "add", "new", "127.0.0.1:1", "--request", another, "--dir", d.dir)
+	equal(t, "taking a file out", os.Remove(devcluster.CredentialsFile(d.dir, devcluster.Client)), nil)
+	fails(t, "another role", "", "cores", "add", devcluster.Client, "127.0.0.1:2", "--dir", d.dir)
 }
 
 func TestARepeatedRemovalRevokesWhatWasIssuedMeanwhile(t *testing.T) {

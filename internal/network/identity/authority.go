@@ -119,6 +119,8 @@ type Request struct {
 	Validity time.Duration
 	// Issued is the time by which revocations judge the credentials. It defaults to now.
 	Issued time.Time
+	// LastsFromNow has Validity count from now although Issued is earlier, as in a renewal.
+	LastsFromNow bool
 }
 
 // Issue returns a credentials file. That lacks the key if the request has one.
@@ -134,7 +136,7 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	template := newTemplate(subject, validity)
 	if !r.Issued.IsZero() {
 		template.SerialNumber = newSerial(r.Issued)
-		if begins := r.Issued.Add(-clockSkew); begins.Before(template.NotBefore) { // or else it would pass for a renewal
+		if begins := r.Issued.Add(-clockSkew); begins.Before(template.NotBefore) && !r.LastsFromNow { // or else it would pass for a renewal
 			template.NotBefore, template.NotAfter = begins, r.Issued.Add(validity)
 		}
 	}

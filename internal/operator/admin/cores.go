@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -234,7 +233,7 @@ func (c *Changer) Add(ctx context.Context, folder *Folder, request identity.Requ
 	if err := identity.CheckName(request.Name); err != nil {
 		return err
 	}
-	if _, err := os.Stat(folder.CredentialsFile(request.Name)); err == nil && !folder.issuedCore(request.Name) {
+	if last := cmp.Or(folder.LastRole(request.Name), identity.Core); (folder.Has(request.Name) || last != identity.Core) && !folder.issuedCore(request.Name) {
 		return fmt.Errorf("%s has credentials in another role; choose another name", request.Name)
 	}
 	for request.Role = identity.Core; ; {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/base/bounded"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -72,6 +73,22 @@ func (f *Folder) asker() (*identity.Credentials, error) {
 	return identity.Parse(append(file, revocations...))
 }
 
+// beforeSpare returns the time of issue for a machine's new key, if a spare waits to replace that machine. It is just
+// after the old key's, so that the revocation in the spare's file covers it. A revocation of all before it has no date.
+func (f *Folder) beforeSpare(r identity.Request) (issued time.Time, waits bool) {
+	_, own, err := f.certificate(r.Name)
+	if r.Role != identity.Core || err != nil || own.Spare != r.Spare || own.Ticket != r.Seat.Ticket {
+		return issued, false
+	}
+	asker, err := f.asker()
+	if err != nil || asker.CheckRevoked(own.Peer) != nil {
+		return issued, false
+	}
+	others, _ := f.otherMachines(r.Name, asker) // FindMachine reports it
+	waits = slices.ContainsFunc(others, func(m machine) bool { return m.Spare.Since > own.Spare.Since })
+	return identity.EffectiveAt(own.Issued).Add(2 * time.Nanosecond), waits
+}
+
 // RenewOtherMachines is Renew for those of the cores in its results. knowing has the cluster's revocations.
 func (f *Folder) RenewOtherMachines(renewed []Renewed, o RenewOptions, knowing *identity.Credentials) (more []Renewed, _ error) {
 	lock, err := f.lock()
@@ -106,6 +123,9 @@ func (f *Folder) FindMachine(ctx context.Context, core string, cores []string) (
 	asker, err := f.asker()
 	if err != nil {
 		return false, err
+	}
+	if noted, _ := f.issues(); !f.Has(core) && noted[identity.FoldName(core)].Spare { // Issue reports a failure
+		return false, fmt.Errorf("%s was a spare's file: put it back, or run tidewater cores replace again", f.CredentialsFile(core))
 	}
 	others, err := f.otherMachines(core, asker)
 	if len(others) == 0 {

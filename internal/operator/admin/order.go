@@ -30,6 +30,7 @@ type lastIssue struct {
 	Zone    *string       `json:"zone,omitempty"`
 	Allow   []string      `json:"allow,omitempty"`
 	Publish []string      `json:"publish,omitempty"`
+	Spare   bool          `json:"spare,omitempty"`
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
@@ -102,8 +103,11 @@ func (f *Folder) date(requests []identity.Request, revocations []byte) error {
 		r := &requests[i]
 		before := latest(f.issuedTo(r.Name, noted), time.Unix(0, revoked[identity.FoldName(r.Name)].UpTo))
 		r.Issued = latest(time.Now(), before.Add(time.Nanosecond))
+		if former, waits := f.beforeSpare(*r); waits {
+			r.Issued, r.LastsFromNow = former, true
+		}
 		last := noted[identity.FoldName(r.Name)]
-		last.Time = r.Issued.UTC()
+		last.Time = latest(last.Time, r.Issued).UTC()
 		noted[identity.FoldName(r.Name)] = last
 	}
 	return f.saveIssues(noted)
@@ -116,7 +120,8 @@ func (f *Folder) noteGranted(signed []identity.Request) error {
 		return err
 	}
 	for _, r := range signed {
-		noted[identity.FoldName(r.Name)] = lastIssue{r.Issued.UTC(), r.Role, r.Hosts, r.Zone, r.Allow, r.Publish}
+		name := identity.FoldName(r.Name)
+		noted[name] = lastIssue{noted[name].Time, r.Role, r.Hosts, r.Zone, r.Allow, r.Publish, r.Spare.Since != 0}
 	}
 	return f.saveIssues(noted)
 }

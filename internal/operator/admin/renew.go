@@ -124,8 +124,18 @@ func (f *Folder) names() (names []string, _ error) {
 
 // Renewals returns those in the folder's files, for cores that have lost them. Renew reports a damaged file.
 func (f *Folder) Renewals() (renewals []identity.Certificate, _ error) {
+	asker, err := f.asker()
+	if err != nil {
+		return nil, err
+	}
 	names, err := f.names()
 	for _, name := range names {
+		others, _ := f.otherMachines(name, asker)
+		for _, m := range others {
+			if m.IsRenewal() {
+				renewals = append(renewals, m.Certificate)
+			}
+		}
 		_, c, err := f.certificate(name)
 		if err == nil && c.IsRenewal() {
 			renewals = append(renewals, c)

@@ -84,7 +84,7 @@ func (s *survey) believed(targets []Target) []answer {
 		named[t.Address] = true
 	}
 	for i, a := range s.answers {
-		if revoked := s.client.Credentials.CheckRevoked(a.peer); a.err == nil && revoked != nil {
+		if revoked := s.client.Credentials.CheckRevoked(a.peer); revoked != nil {
 			s.answers[i] = answer{Target: a.Target, err: revoked}
 		}
 		for _, core := range s.answers[i].status.GetAgreement().GetCores() {
@@ -167,8 +167,8 @@ func (c Client) status(ctx context.Context, client *http.Client, t Target) (_ *v
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		return nil, identity.Peer{}, deniedError{cause(err)}
 	}
-	if err == nil {
-		peer, err = c.Credentials.PeerOf(shown)
+	if shown != nil { // also after a failure, since word of a revocation cuts the call
+		peer, _ = c.Credentials.PeerOf(shown) // the handshake has checked it
 	}
 	if err != nil {
 		return nil, peer, cause(err)
