@@ -16,6 +16,9 @@ cluster that stays in format 5.
 Releases have a list of their own, or a busy name would push the withdrawals out. Ids that the Go client draws for itself
 are not remembered: its requests keep their order, and `Hold` asks again under the same id.
 
+An independent test, by a model, found that I had reused a member's name in the table's JSON for another shape. A table that the
+earlier fix had written could not be loaded. The member has a new name, and the old one is ignored.
+
 **Cost.** About 45 bytes of a snapshot for each lease that was released within a day under a caller's id, up to 12 MB.
 
 **Still open.** A table of bounded size must forget some id, and a caller's id does not say when it was drawn. So a repeat

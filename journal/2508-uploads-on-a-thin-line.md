@@ -6,14 +6,18 @@ staging it I found worse: a thousand commands of 1 KB did not get through in 400
 **Cause.** Pings wait behind the upload, so the core seems silent. The client moved on, and doubled its patience, but only
 for a large command. The uploads that it had given up went on sharing the line.
 
-**Fix.** A core says four times a second that a request is still arriving, once that has taken a second. The client then allows
-twice the time so far, and hangs up on any other core that says so. Only clients that ask are told: one of v0.4.0 would keep
+**Fix.** A core says four times a second that a request is still arriving, once that has taken a second. A client that has already
+moved twice in vain then allows 2 s more, and any client hangs up on any other core that says so. Only clients that ask are told: one of v0.4.0 would keep
 all its abandoned uploads going. The second of delay lets a client on a wide line first leave a core to which only the way is slow.
 
 **Weighed.** Timing the first TLS record: one hiccup would have bought a dead core half a minute. Counting the bytes that have
 come: the core reads a large frame in few, large pieces.
 
-**Result,** in virtual time, where the line needs 32 s. Three runs each:
+My first form had the client learn twice the time so far, for later commands too. An independent test of it, by a model, showed that
+after one thin spell the client never again left a core to which only the way was slow.
+`TestAClientThatHasHadAThinUplinkLeavesACoreToWhichOnlyTheWayIsSlow` has that.
+
+**Result** of the first form, in virtual time, where the line needs 32 s. Three runs each:
 
 | commands | before | after |
 |---|---|---|

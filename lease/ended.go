@@ -35,7 +35,7 @@ func hasFormat6(command tidewater.Command) bool { return command.Format >= int(s
 // ended has digests of attempts, the oldest first.
 type ended struct {
 	Withdrawn       []uint64 `json:"withdrawn,omitempty"`
-	WithdrawnBefore attempts `json:"withdrawn_before,omitzero"`
+	WithdrawnBefore attempts `json:"withdrawn_earlier,omitzero"`
 	Released        attempts `json:"released,omitzero"`
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +22,11 @@ import (
 type thinUplink struct {
 	transport.Network
 	busy chan struct{}
+	// spares, unless nil, lets some packets pass at once.
+	spares func(address string, bytes int) bool
 }
+
+const packetBytes = 1500
 
 func (n thinUplink) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.Network.Dial(ctx, address)
@@ -34,9 +39,11 @@ func (n thinUplink) Dial(ctx context.Context, address string) (net.Conn, error) 
 		for {
 			select {
 			case packet := <-c.queue:
-				n.busy <- struct{}{}
-				_ = wake.After(life, time.Duration(len(packet))*time.Second/32_000)
-				<-n.busy
+				if n.spares == nil || !n.spares(address, len(packet)) {
+					n.busy <- struct{}{}
+					_ = wake.After(life, time.Duration(len(packet))*time.Second/32_000)
+					<-n.busy
+				}
 				_, _ = conn.Write(packet) // the reader sees the end
 			case <-life.Done():
 				return
@@ -54,7 +61,7 @@ type thinConn struct {
 }
 
 func (c thinConn) Write(p []byte) (int, error) {
-	for packet := range slices.Chunk(slices.Clone(p), 1500) {
+	for packet := range slices.Chunk(slices.Clone(p), packetBytes) {
 		select {
 		case c.queue <- packet:
 		default:
@@ -73,7 +80,7 @@ func TestAMegabyteCrossesAThinUplinkOnce(t *testing.T) {
 	for _, commands := range []int{1, 5, 40, 1000} {
 		virtual.Run(t, fmt.Sprint(commands), func(t *testing.T) {
 			c := newCluster(t, 3)
-			line := thinUplink{c.net, make(chan struct{}, 1)}
+			line := thinUplink{c.net, make(chan struct{}, 1), nil}
 			client, err := tidewater.Dial(t.Context(), c.authority.File(identity.Client, "app"), c.addresses, coretest.ClientOn(line))
 			c.must(err)
 			defer client.Close()
@@ -87,4 +94,32 @@ func TestAMegabyteCrossesAThinUplinkOnce(t *testing.T) {
 			c.must(client.Flush(ctx))
 		})
 	}
+}
+
+func TestAClientThatHasHadAThinUplinkLeavesACoreToWhichOnlyTheWayIsSlow(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		var recovered atomic.Bool
+		var slowCore atomic.Pointer[string]
+		line := thinUplink{c.net, make(chan struct{}, 1), func(address string, bytes int) bool {
+			if recovered.Load() && bytes == packetBytes {
+				slowCore.CompareAndSwap(nil, &address)
+			}
+			slow := slowCore.Load()
+			return recovered.Load() && (slow == nil || *slow != address)
+		}}
+		client, err := tidewater.Dial(t.Context(), c.authority.File(identity.Client, "app"), c.addresses, coretest.ClientOn(line))
+		c.must(err)
+		defer client.Close()
+		noise := make([]byte, 1_000_000)
+		_, _ = rand.Read(noise)
+		_, err = client.Submit(c.ctx, noise)
+		c.must(err)
+		time.Sleep(5 * time.Second)
+		recovered.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Second) // the slow way needs 32 s
+		defer cancel()
+		_, err = client.Submit(ctx, noise)
+		c.must(err)
+	})
 }

@@ -101,12 +101,18 @@ func (c *Chooser) Heard(now time.Duration, core int, report Report) {
 	if report.Pong && k.pinging {
 		c.pong(now, core, k.holding || report.Holding)
 	}
-	k.tried, k.heardAt, k.holding, k.receiving = true, now, report.Holding, report.Receiving
+	if k.receiving = report.Receiving; k.receiving && !report.Pong && !c.blamesUplink() {
+		return
+	}
+	k.tried, k.heardAt, k.holding = true, now, report.Holding
 	if k.receiving && core == c.use {
 		c.uplink.stillSending(now - max(c.since, c.movedAt))
 	}
 	k.noteIndex(now, report.LastIndex, c.since, c.usual()/2)
 }
+
+// blamesUplink reports whether the oldest work has been moved, and moves have been in vain more than once.
+func (c *Chooser) blamesUplink() bool { return c.since < c.movedAt && c.fruitless > 1 }
 
 // pong ends a ping. One that was held says nothing of the way to its core.
 func (c *Chooser) pong(now time.Duration, core int, held bool) {
@@ -128,7 +134,7 @@ func (c *Chooser) pong(now time.Duration, core int, held bool) {
 
 // Answered implements Policy.
 func (c *Chooser) Answered(now, since time.Duration) {
-	c.answeredAt = now
+	c.answeredAt, c.uplink.extended = now, 0
 	resent := since < c.movedAt
 	if !resent {
 		c.fruitless = 0
@@ -378,7 +384,7 @@ func (c *Chooser) leaveFor(next int) {
 		k.offences, k.offenceAt = min(k.offences+1, maxDoublings), c.now
 		c.fruitless, c.calmAt = min(c.fruitless+1, maxDoublings), c.now+c.scatter(lasting)
 	}
-	c.use, c.movedAt, c.timelyAt = next, c.now, c.now
+	c.use, c.movedAt, c.timelyAt, c.uplink.extended = next, c.now, c.now, 0
 }
 
 // standby returns the best core other than the one in use, shunned ones last.

@@ -22,11 +22,13 @@ type uplink struct {
 	transfer time.Duration
 	// bytes is the size of the oldest unanswered command.
 	bytes int
+	// extended is the time that the present attempt has earned by its core's word.
+	extended time.Duration
 }
 
 // allowance is the time allowed for the oldest command.
 func (u *uplink) allowance() time.Duration {
-	return u.transfer * time.Duration(u.bytes) / stream.MaxCommandBytes
+	return max(u.transfer*time.Duration(u.bytes)/stream.MaxCommandBytes, u.extended)
 }
 
 // gaveUp notes that the oldest command is sent anew, for want of an answer.
@@ -39,7 +41,7 @@ func (u *uplink) gaveUp() {
 // stillSending notes that the core is well, and has yet to get all of the oldest command after some time.
 func (u *uplink) stillSending(took time.Duration) {
 	if u.bytes >= largeBytes {
-		u.transfer = min(max(u.transfer, 2*min(took, mostTransfer)*stream.MaxCommandBytes/time.Duration(u.bytes)), mostTransfer)
+		u.extended = min(took+stream.Promise, mostTransfer)
 	}
 }
 
