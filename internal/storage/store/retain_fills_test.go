@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func (r *rig) fillEachBlock() {
@@ -65,5 +66,21 @@ func TestRetentionBySizeCountsNoBlockTwice(t *testing.T) {
 	before, err := r.log.Passed(store.Retention{Bytes: all / 2}, time.Time{})
 	if next := r.log.Last().NextIndex(); err != nil || before < next*4/10 || before > next*6/10 {
 		t.Errorf("a retention of half the log has passed %d of %d commands: %v", before, next, err)
+	}
+}
+
+func TestATrimFreesFillsThatLieFarAfterTheBase(t *testing.T) {
+	r := newFoundedRig(t)
+	var blocks []stream.Block
+	for n := uint64(1); n <= 10; n++ {
+		blocks = append(blocks, stream.Block{Header: stream.Header{Number: n, FirstIndex: n, Count: 1, LastSlot: n}, Body: make([]byte, 1000)})
+	}
+	r.must(r.log.Append([]record.Record{record.Rebase{Header: blocks[9].Header, Table: []byte{1}, Oldest: r.log.First()}}))
+	for _, block := range blocks {
+		r.must(r.log.Fill(block))
+	}
+	r.must(r.log.Trim(9))
+	if fills := r.files(".fill"); len(fills) != 2 {
+		t.Errorf("two blocks are left, and the fills %v", fills)
 	}
 }

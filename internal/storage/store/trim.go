@@ -94,7 +94,13 @@ func (l *Log) firstFor(oldest stream.Header) stream.Header {
 	for i := max(l.segmentAfter(first.Number), 1); i < l.segmentAfter(oldest.Number); i++ {
 		heldBytes += l.segments[i-1].bytes
 	}
-	far := heldBytes > mostHeldSpacings*int64(l.spacing())*l.segmentBytes
+	var filledBytes int64 // Fills may repeat segments, or stand in for them.
+	for _, fill := range l.fills {
+		if first.Number <= fill.firstBlock && fill.nextBlock <= oldest.Number {
+			filledBytes += fill.bytes
+		}
+	}
+	far := max(heldBytes, filledBytes) > mostHeldSpacings*int64(l.spacing())*l.segmentBytes
 	_, holed := l.holes.In(first.Number, oldest.Number)
 	if l.ReadsFail() { // That alone frees nothing. It takes a new trim, past a fault that has lasted.
 		holed = holed && oldest != l.meta.oldest && !l.holeDoubt.raised
