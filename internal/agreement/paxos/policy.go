@@ -252,6 +252,7 @@ type Plan struct {
 	WindowBytes int
 	FeedRate    uint64
 	// Skip has the core go on from the parent's newest checkpoint, if it may, and fetch the blocks before that later.
+	// That ends long pauses of the commits, but can lose commands. Only tests may set it until journal 2306's gaps are closed.
 	Skip bool
 	// HistoryRate is the bytes a second for cores and receivers that are behind, or 0 for no limit.
 	HistoryRate float64

@@ -3,7 +3,10 @@ package paxos
 // A vote is a prefix, so a core that is far behind adds none. If commits wait for it, it skips its backlog: it leaps to
 // its parent's newest checkpoint, votes from there, and fills the hole afterwards.
 //
-// # Why it is safe
+// No policy asks for that yet, since the argument below has a gap: an old copy of a disk can get or bring back
+// a hole, and is sure once its holder is silent. See journal 2306.
+//
+// # The argument
 //
 // The skipped slots are decided, and its ledger calls them applied, as after fetched blocks. What is new is that it cannot
 // hand those out, and others give up a block that a sure majority lacks. So every majority must have a core that has stored it.

@@ -17,11 +17,13 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/storage/archive/remote"
@@ -29,6 +31,7 @@ import (
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/tune/agree"
 )
 
 // thinToThird carries 1 MB a second on each connection to the third core.
@@ -43,7 +46,7 @@ func (n thinToThird) Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
 // withBacklog returns three cores, of which the third is just back, and has missed what happens meanwhile and some megabytes after that.
-func withBacklog(t *testing.T, megabytes int, meanwhile func(*cluster)) *cluster {
+func withBacklog(t *testing.T, policy paxos.Policy, megabytes int, meanwhile func(*cluster)) *cluster {
 	t.Cleanup(func() { time.Sleep(time.Second) }) // The lines empty.
 	c := newClusterOn(t, 3, func(int) transport.Network { return thinToThird{virtual.Network(t)} })
 	client := c.dial()
@@ -53,15 +56,28 @@ func withBacklog(t *testing.T, megabytes int, meanwhile func(*cluster)) *cluster
 	meanwhile(c)
 	c.submit(client, 20*megabytes, 50_000)
 	time.Sleep(stream.Promise / 2)
-	c.start(2)
+	config := c.config(2)
+	config.Node.Listen, config.Policy = c.addresses[2], policy
+	var err error
+	c.cores[2], err = core.Start(c.ctx, config)
+	c.must(err)
 	return c
+}
+
+// hasty skips every backlog that it may.
+type hasty struct{ *agree.Tuner }
+
+func (h hasty) Plan(v *paxos.View) paxos.Plan {
+	plan := h.Tuner.Plan(v)
+	plan.Skip = true
+	return plan
 }
 
 func nothing(*cluster) {}
 
 // withSkip stops the first core of withBacklog, and requires a commit in time. The third fills no hole until fill is called.
 func withSkip(t *testing.T, meanwhile func(*cluster)) (c *cluster, fill func()) {
-	c = withBacklog(t, 10, meanwhile)
+	c = withBacklog(t, hasty{agree.New()}, 10, meanwhile)
 	c.failWrites(2, ".fill")
 	client := c.dial()
 	time.Sleep(stream.Promise / 4)
@@ -164,7 +180,7 @@ func TestWhatWasDecidedInASkippedBacklogStands(t *testing.T) {
 
 func TestACoreThatIsRemovedWhileItRefillsSaysSo(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c := withBacklog(t, 10, func(c *cluster) { c.disks[2].Replace(dataDir, nil) })
+		c := withBacklog(t, agree.New(), 10, func(c *cluster) { c.disks[2].Replace(dataDir, nil) })
 		changer, err := c.operator().NewChanger(c.ctx, c.addresses[:2])
 		c.must(err)
 		c.must(changer.Remove(c.ctx, c.authorityFolder(), "core-3", false))
@@ -179,7 +195,7 @@ func TestACoreThatIsRemovedWhileItRefillsSaysSo(t *testing.T) {
 
 func TestAPublicationWaitsForACoreThatIsCatchingUp(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c := withBacklog(t, 40, nothing)
+		c := withBacklog(t, agree.New(), 40, nothing)
 		c.failWrites(1, ".snapshot")
 		p := publish.Publisher{Credentials: c.authority.Credentials(identity.Client, "publisher"), Cores: c.addresses[:1], Network: c.net}
 		once := io.MultiReader(strings.NewReader("state")) // as from a pipe, so the publisher cannot try again

@@ -196,7 +196,7 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
 	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
-	plan.FeedRate, plan.Skip = t.feedRate(v), u.holdsUpCommits(v, w)
+	plan.FeedRate = t.feedRate(v)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {

@@ -92,21 +92,6 @@ func firstWindow(v *paxos.View, w *ways, parent record.Core) flow.Window {
 	return flow.WindowOf(firstWindowBytes)
 }
 
-// holdsUpCommits reports whether no quorum is left without the cores that fetch blocks, and the
-// rest of this one's would take longer than an outage, at the pace of those that have come.
-func (u *catchUp) holdsUpCommits(v *paxos.View, w *ways) bool {
-	level := v.Abreast().Where(func(c record.Core) bool { return !v.Peers[c].Hung })
-	elapsed := v.Now - u.pace.since
-	if u.parent == v.Self || elapsed < standsFor || !w.voters.Has(v.Self) || !v.Quorum(w.voters) || v.Quorum(level) {
-		return false
-	}
-	head := v.Me().LastBlock
-	for c := range w.voters.All() {
-		head = max(head, v.Peers[c].LastBlock)
-	}
-	return float64(head-v.Me().LastBlock)*elapsed.Seconds() > u.pace.blocks*outage.Seconds()
-}
-
 // judge calls a core late once it lags by more than a queue and two lost packets
 // explain, or has heard no sure majority for that long. It is on time again once it lags by
 // little more than the queue, since it must pull the batches in between. A refill gets time to end.
