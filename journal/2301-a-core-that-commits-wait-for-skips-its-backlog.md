@@ -1,6 +1,6 @@
 # A core that commits wait for skips its backlog (H21)
 
-**The argument below has a gap, and the skip is turned off: see [2306](2306-the-skip-is-turned-off.md).**
+**The argument below has a gap, and the skip is undone: see [2306](2306-the-skip-is-undone.md).**
 
 **Found** by an independent test of the cores, by a model. Two cores returned from a plain restart with 250 MB to fetch over
 100 Mbit/s, and two others died. Five of seven ran, and nothing committed for 21 s, or 46 s after twice the absence.

@@ -25,4 +25,4 @@ with queues of 15 ms, a change of leader and a pause of 0.8 s. Counting each cor
 
 D7 stays open too. Those cores could [skip](2301-a-core-that-commits-wait-for-skips-its-backlog.md), and then feed their receivers.
 That was not built: an ordinary restart would leave holes, and each core fills its own without a pace, which is three copies on a link
-that has room for one. The skip does end the harm to commits.
+that has room for one.

@@ -2,7 +2,6 @@ package paxos
 
 // A start reads no block before its checkpoint, and claims them all. If this core alone had cut one of those, and its disk
 // spoiled that, the others would have to leap over commands that their votes still hold. So a checkpoint waits for a quorum.
-// That is counted as votes are, since skip.go rests on it.
 
 import "tidewater.example/tidewater/internal/agreement/record"
 
@@ -23,13 +22,9 @@ func (n *Node) releaseCheckpoints() {
 		checkpoint := n.disk.checkpoints[0]
 		block := checkpoint.Header.Number
 		stored := n.view.Others().Where(func(c record.Core) bool {
-			p := &n.view.Peers[c]
-			return p.LastBlock >= block+p.UnsyncedBlocks && p.Sure && n.current(&p.Status)
+			return n.view.Peers[c].LastBlock >= block+n.view.Peers[c].UnsyncedBlocks
 		})
-		if n.me.Sure {
-			stored |= Only(n.view.Self)
-		}
-		if n.seq.Last().Number < block+n.me.UnsyncedBlocks || !n.view.Quorum(stored) {
+		if n.seq.Last().Number < block+n.me.UnsyncedBlocks || !n.view.Quorum(stored|Only(n.view.Self)) {
 			return
 		}
 		n.out.Checkpoints, n.disk.checkpoints = append(n.out.Checkpoints, checkpoint), n.disk.checkpoints[1:]

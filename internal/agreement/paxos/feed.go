@@ -22,7 +22,6 @@ type History interface {
 	Epoch() stream.Epoch
 	First() stream.Header
 	Holes() record.Holes
-	Checkpoints() []uint64
 	CheckpointFrom(block uint64) (record.Rebase, error)
 	Last() stream.Header
 	ReadBlock(number uint64) (stream.Block, error)
@@ -47,7 +46,7 @@ func (f *Feed) Move(m FetchBlocks) {
 		*f = Feed{request: m}
 	}
 	if m.From < f.request.From {
-		m.From, m.EarlyBytes, m.Leap, m.Skip = f.request.From, 0, false, false
+		m.From, m.EarlyBytes, m.Leap = f.request.From, 0, false
 	}
 	acked := min(m.From-f.request.From, uint64(len(f.unacked)))
 	for _, bytes := range f.unacked[:acked] {
@@ -81,7 +80,7 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 		return nil, nil
 	}
 	if f.base == nil && f.request.Until == 0 {
-		if err := f.chooseBase(log, next); err != nil {
+		if err := f.skip(log, next); err != nil {
 			return nil, err
 		}
 	}
@@ -100,19 +99,18 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 	}, nil
 }
 
-// chooseBase has a checkpoint take the place of the next block, if that is trimmed, is to be skipped, or is in a hole that may be leapt.
-func (f *Feed) chooseBase(log History, next uint64) error {
+// skip has a checkpoint take the place of the next block, if that is trimmed, or is in a hole that may be leapt.
+func (f *Feed) skip(log History, next uint64) error {
 	hole, holed := log.Holes().At(next)
 	leaps := holed && f.request.Leap && next == f.request.From
 	if !leaps && next >= log.First().Number {
-		f.skip(log, next)
 		return nil
 	}
 	c, err := log.CheckpointFrom(next)
 	if err != nil {
 		return err
 	}
-	f.base = baseOf(c)
+	f.base = &Base{Header: c.Header, Oldest: c.Oldest, Branch: c.Header.Branch, Total: len(c.Table), Piece: c.Table}
 	if !leaps {
 		return nil
 	}
@@ -121,24 +119,6 @@ func (f *Feed) chooseBase(log History, next uint64) error {
 		f.base.Branch = after.Branch
 	}
 	return nil
-}
-
-// skip takes the newest checkpoint, if that is asked for and can be read. Otherwise blocks will do.
-func (f *Feed) skip(log History, next uint64) {
-	if !f.request.Skip {
-		return
-	}
-	all := log.Checkpoints()
-	if len(all) == 0 || all[len(all)-1] < next {
-		return
-	}
-	if c, err := log.CheckpointFrom(all[len(all)-1]); err == nil {
-		f.base = baseOf(c)
-	}
-}
-
-func baseOf(c record.Rebase) *Base {
-	return &Base{Header: c.Header, Oldest: c.Oldest, Branch: c.Header.Branch, Total: len(c.Table), Piece: c.Table}
 }
 
 // nextPiece goes on with a checkpoint, which takes the place of all blocks up to it.

@@ -115,5 +115,3 @@ func TestAFeedKeepsItsPaceWithinABound(t *testing.T) {
 		}
 	}
 }
-
-func (evenLog) Checkpoints() []uint64 { return nil }

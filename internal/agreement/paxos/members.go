@@ -300,9 +300,6 @@ func (n *Node) nextStep() facts.Cores {
 			// A status from before its sender heard of the removal tells of no reread, and only a vote shows that its disk works.
 			ready = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].VotedIn >= list.Generation && !n.view.Peers[c].Hung })
 		}
-		if rolesOf(&next).members() != rolesOf(&list).members() {
-			ready = n.filled(ready)
-		}
 		if next == list || !rolesOf(&next).quorum(ready) {
 			continue
 		}

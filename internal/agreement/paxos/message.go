@@ -189,8 +189,6 @@ type FetchBlocks struct {
 	Until uint64
 	// Leap says that no core has the block From, and that a later checkpoint will do.
 	Leap bool
-	// Skip asks for the newest checkpoint in place of the blocks up to it. v0.4.0 sends the blocks.
-	Skip bool
 }
 
 // Detour carries a fetch, an AskAccepted or an Accepted to a core that does not hear its sender.
@@ -214,7 +212,7 @@ type Block struct {
 }
 
 // Base is a piece of a checkpoint. The pieces, in order, precede the blocks
-// when those that were asked for are trimmed, leapt or skipped.
+// when those that were asked for are trimmed, or leapt.
 type Base struct {
 	// Header and Oldest are those of the record.Rebase.
 	Header, Oldest stream.Header

@@ -129,11 +129,6 @@ func (v *View) Quorum(cores Set) bool {
 // messages, by any route, itself included.
 func (v *View) Voters() Set { return v.inTouch(v.Counted()) }
 
-// Abreast returns the voters that fetch no blocks.
-func (v *View) Abreast() Set {
-	return v.Voters().Where(func(c record.Core) bool { return v.Peers[c].Opinion.Parent == 0 })
-}
-
 // Impaired returns the cores whose disks hang or are short of space.
 func (v *View) Impaired() Set {
 	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Hung || v.Peers[c].Disk.Low })
@@ -251,9 +246,6 @@ type Plan struct {
 	// many bytes it may send in a second, or 0 for no limit.
 	WindowBytes int
 	FeedRate    uint64
-	// Skip has the core go on from the parent's newest checkpoint, if it may, and fetch the blocks before that later.
-	// That ends long pauses of the commits, but can lose commands. Only tests may set it until journal 2306's gaps are closed.
-	Skip bool
 	// HistoryRate is the bytes a second for cores and receivers that are behind, or 0 for no limit.
 	HistoryRate float64
 

@@ -85,14 +85,6 @@ func (n *Node) owes(s facts.Snapshot) bool {
 	return s.Index < n.recovery.learnedBefore && n.disk.lacks != nil && n.disk.lacks(s)
 }
 
-// owesBlocks reports whether a hole holds up the recovery. A whole log may be an old copy, with a hole that
-// the core had filled since. It waits only for blocks that are on offer, so a silent core does not hold it up.
-func (n *Node) owesBlocks() bool {
-	awaited, _ := n.view.Awaited()
-	offered := func(hole record.Hole) bool { return n.view.offering(hole)&awaited != 0 }
-	return n.Filling() && (!n.disk.whole || slices.ContainsFunc(n.filling.holes, offered))
-}
-
 func (n *Node) recover() {
 	if n.me.Sure || n.recovery.finishing {
 		return
@@ -118,7 +110,7 @@ func (n *Node) recover() {
 	if n.recovery.learnedBefore == 0 {
 		n.recovery.learnedBefore = n.LastIndex() + 1
 	}
-	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) || n.owesBlocks() {
+	if slices.ContainsFunc(n.seq.Docket().State.Snapshots(), n.owes) || (!n.disk.whole && n.Filling()) {
 		return
 	}
 	for _, a := range n.highestAccepts(absorbed) {

@@ -9,8 +9,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// lastCheckpoint returns one at core 1's last block.
-func (s *script) lastCheckpoint() paxos.Base {
+// offerLeaps has core 1 answer each request for a leap with a checkpoint at its last block.
+func (s *script) offerLeaps() {
 	cuts := s.cores[1].cuts
 	last := cuts[len(cuts)-1].Header
 	read := func(number uint64) (stream.Block, error) { return cuts[number-1], nil }
@@ -19,12 +19,7 @@ func (s *script) lastCheckpoint() paxos.Base {
 		s.t.Fatal(err)
 	}
 	table := seq.Table()
-	return paxos.Base{Header: last, Oldest: cuts[0].Header, Total: len(table), Piece: table}
-}
-
-// offerLeaps has core 1 answer each request for a leap with that.
-func (s *script) offerLeaps() {
-	base := s.lastCheckpoint()
+	base := paxos.Base{Header: last, Oldest: cuts[0].Header, Total: len(table), Piece: table}
 	s.loses = func(to record.Core, m paxos.Message) bool {
 		if request, ok := m.(paxos.FetchBlocks); ok && to == 1 && request.Leap {
 			s.deliver(1, 2, base)

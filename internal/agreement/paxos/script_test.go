@@ -23,7 +23,6 @@ type puppet struct {
 	benched, covered paxos.Set
 	// lingers has a leader keep its blocks open.
 	lingers bool
-	skip    bool
 }
 
 func (*puppet) Observe(*paxos.View, paxos.Sample) {}
@@ -34,7 +33,7 @@ func (p *puppet) Plan(v *paxos.View) paxos.Plan {
 	if plan.Tree[v.Self] = v.All; p.lingers {
 		plan.SealEvery, plan.SealBytes = 2*time.Second, 1<<20
 	}
-	plan.Benched, plan.Covered, plan.Skip = p.benched, p.covered, p.skip
+	plan.Benched, plan.Covered = p.benched, p.covered
 	plan.WantBytes, p.nominate = p.wantBytes, false
 	return plan
 }

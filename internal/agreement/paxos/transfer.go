@@ -32,10 +32,6 @@ type transfer struct {
 	base       record.Rebase
 	baseBranch stream.Branch
 	baseFrom   Set
-	// offered is the last one to which this core did not leap.
-	offered stream.Header
-	// skipped has the blocks that this process has left for later.
-	skipped record.Holes
 }
 
 // Transferring reports whether the core is far behind, and fetching blocks.
@@ -62,7 +58,7 @@ func (n *Node) moveCursor() {
 	if request.Until == 0 {
 		_, holed := n.view.Peers[parent.First()].Holes.At(request.From)
 		request.WindowBytes, request.Leap = min(max(n.plan.WindowBytes, 1), maxWindowBytes), holed && n.mustLeap()
-		request.BytesPerSecond, request.Skip = n.plan.FeedRate, n.asksToSkip()
+		request.BytesPerSecond = n.plan.FeedRate
 	}
 	if request != t.request || n.due(t.requestAt, n.planEvery()) {
 		t.request, t.requestAt = request, n.now
@@ -169,18 +165,13 @@ func (n *Node) installBase() {
 	if leaps && (base.Header.Branch.Replaces(last) || t.baseBranch.Replaces(last) || doubtful) {
 		return
 	}
-	skips := n.maySkip() && n.leadsTo(base.Header)
-	if leaps && !skips && (n.learnFrom(base.Header) || !n.confirmLeap()) {
-		t.offered = base.Header
+	if leaps && (n.learnFrom(base.Header) || !n.confirmLeap()) {
 		t.request.Cursor++ // The parent has gone on after the checkpoint.
 		return
 	}
 	if err := n.seq.Rebase(base.Header, base.Table); err != nil {
 		n.out.Err = err
 		return
-	}
-	if leaps && skips {
-		t.skipped = t.skipped.With(record.Hole{First: last.Number + 1, Next: base.Header.Number + 1})
 	}
 	base.Keep = last.NextIndex() > n.view.DeletedBefore()
 	n.store(base, len(base.Table))

@@ -66,7 +66,7 @@ func readFields(r *codec.Reader, kind byte) Message {
 	case kindFetchBlocks:
 		return FetchBlocks{
 			Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes),
-			Until: r.Uint(), Leap: r.Bool(), BytesPerSecond: r.Uint(), Skip: r.Bool(),
+			Until: r.Uint(), Leap: r.Bool(), BytesPerSecond: r.Uint(),
 		}
 	case kindBlock:
 		return Block{
@@ -139,7 +139,7 @@ func (m Slots) Append(b []byte) []byte {
 func (m FetchBlocks) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindFetchBlocks), func(b []byte) []byte {
 		b = appendUints(b, m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes), m.Until)
-		return codec.AppendBool(codec.AppendUint(codec.AppendBool(b, m.Leap), m.BytesPerSecond), m.Skip)
+		return codec.AppendUint(codec.AppendBool(b, m.Leap), m.BytesPerSecond)
 	})
 }
 

@@ -30,8 +30,6 @@ const (
 	fullBlockSlots = 1024
 	// replayCostBytes is what replaying a block costs apart from its body.
 	replayCostBytes = 4 << 10
-	// So much stream for each client lies between two checkpoints: as a rule, and when they are wanted sooner.
-	streamBytesPerClient, leastBytesPerClient = 1024, 128
 )
 
 // Limits bound the client table. They must be the same on all
@@ -417,6 +415,7 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 // checkpointDue goes only by the blocks since the last checkpoint, so all cores make the same ones. They stay a small
 // share of the log however large the table is, and come sooner while the log is being given up, to free it.
 func (s *Sequencer) checkpointDue() bool {
+	const streamBytesPerClient, leastBytesPerClient = 1024, 128
 	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerClient*len(s.table.clients))
 	if now != s.checkpointed {
 		due = leastBytesPerClient * len(s.table.clients)
@@ -431,11 +430,6 @@ func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
 	due := s.checkpoint
 	s.checkpoint = record.Checkpoint{}
 	return due, due.Table != nil
-}
-
-// PastCheckpoint reports whether the blocks since the last checkpoint come to so many bytes, and outweigh the table.
-func (s *Sequencer) PastCheckpoint(bytes int) bool {
-	return s.sinceCheckpointBytes >= max(bytes, leastBytesPerClient*len(s.table.clients))
 }
 
 // Table returns the encoded table. Call it right after a block was finished.

@@ -59,12 +59,8 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	if strangers := c.machine.Strangers(); strangers != 0 {
 		status.Warnings = append(status.Warnings, c.strangersText(strangers))
 	}
-	damaged := c.machine.Unskipped(s.space.holes).Blocks()
-	if skipped := s.space.holes.Blocks() - damaged; skipped > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("it still fetches %d blocks that it has skipped so that commits could go on", skipped))
-	}
-	if damaged > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%d damaged blocks wait for copies from other cores; check the disk", damaged))
+	if s.space.damaged > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%d damaged blocks wait for copies from other cores; check the disk", s.space.damaged))
 	}
 	if crowded := c.seq.SessionsWarning(); crowded != "" {
 		status.Warnings = append(status.Warnings, crowded)

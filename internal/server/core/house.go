@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
@@ -32,7 +31,7 @@ type space struct {
 	// keptFor is how long the reserve has been that of an earlier burst.
 	keptFor time.Duration
 	low     bool
-	holes   record.Holes
+	damaged uint64
 }
 
 // judge works out the reserve, and whether the disk is low, from how it was a while ago.
@@ -67,7 +66,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var lastAt time.Duration
 	var failing bool
 	for {
-		now, disk := c.now(), space{holes: c.log.Holes()}
+		now, disk := c.now(), space{damaged: c.log.Holes().Blocks()}
 		var spaceErr error
 		disk.used, disk.free, spaceErr = c.log.Space()
 		renewed, markErr := c.log.RenewMark()

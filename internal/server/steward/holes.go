@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -24,7 +23,7 @@ func (s *Steward) storeFills(ctx context.Context) {
 		if err := s.Log.Fill(runs[0]...); err != nil {
 			s.Logger.Error("could not repair a block", "block", runs[0][0].Number, "error", err)
 			_ = s.Tasks.Sleep(ctx, stream.Promise/2) // The next take meets its error.
-		} else if !s.wasSkipped(runs[0][0].Number) {
+		} else {
 			s.Logger.Warn("fetched damaged blocks from the other cores", "from", runs[0][0].Number, "count", len(runs[0]))
 		}
 		if s.Log.Doubts() { // A fault that passes must not fill the disk with second copies.
@@ -34,12 +33,6 @@ func (s *Steward) storeFills(ctx context.Context) {
 		s.Machine.Filled()
 		s.Mutex.Unlock()
 	}
-}
-
-func (s *Steward) wasSkipped(block uint64) bool {
-	s.Mutex.Lock()
-	defer s.Mutex.Unlock()
-	return len(s.Machine.Unskipped(record.Holes{{First: block, Next: block + 1}})) == 0
 }
 
 // rereadHoles tries again what the disk has failed to read, and returns when that is next due.

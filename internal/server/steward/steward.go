@@ -90,7 +90,7 @@ func New(config Config, host snapshot.Host) *Steward {
 func (s *Steward) Run(ctx context.Context) {
 	context.AfterFunc(ctx, func() { s.end(context.Cause(ctx)) })
 	task.All(ctx, s.Tasks,
-		s.storeCheckpoints, s.storeFills, s.coverHoles, s.keepCheckpointNear, s.watchFiles, s.scrubLog, s.scrubSnapshots,
+		s.storeCheckpoints, s.storeFills, s.coverHoles, s.watchFiles, s.scrubLog, s.scrubSnapshots,
 		s.rereadForRemovals, s.recordSpares)
 }
 

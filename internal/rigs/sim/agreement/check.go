@@ -60,9 +60,11 @@ type proposalName struct {
 
 // contents is what a disk holds: the stream below an index, and some batches.
 type contents struct {
-	below, lastBlock uint64
-	batched          map[content]bool
+	below   uint64
+	batched map[content]bool
 }
+
+func (c contents) has(cmd *command) bool { return cmd.index < c.below || c.batched[cmd.content] }
 
 func newChecker(w *world) checker {
 	return checker{
@@ -73,7 +75,7 @@ func newChecker(w *world) checker {
 }
 
 func (d *disk) opened(state record.State) {
-	d.contents = contents{below: state.Last.NextIndex(), lastBlock: state.Last.Number, batched: map[content]bool{}}
+	d.contents = contents{below: state.Last.NextIndex(), batched: map[content]bool{}}
 	for _, b := range state.Batches {
 		d.synced([]record.Record{b})
 	}
@@ -91,11 +93,10 @@ func (d *disk) synced(records []record.Record) {
 		case record.Accept:
 			d.noteVote(r)
 		case record.Block:
-			d.below, d.lastBlock = r.Header.NextIndex(), r.Header.Number
+			d.below = r.Header.NextIndex()
 		case record.Rebase:
-			d.below, d.lastBlock = r.Header.NextIndex(), r.Header.Number
+			d.below = r.Header.NextIndex()
 			d.core.w.result.Rebases++
-			d.core.w.check.allDurable()
 		}
 	}
 }

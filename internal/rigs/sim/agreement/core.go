@@ -86,8 +86,6 @@ type process struct {
 	charter *record.Charter // yet to be stored
 	queued  []record.Record
 	writing []record.Record // being synced
-	// sureRebases are the blocks of the checkpoints that it took while it was sure.
-	sureRebases []uint64
 
 	feeds [record.MaxCores]paxos.Feed
 	// feedAt is when each of them is next looked at.
@@ -259,7 +257,6 @@ func (p *process) poll() {
 	p.node.SetClock(p.wallClock())
 	p.steward.BeforePoll(now)
 	p.submit(now)
-	sure := p.node.View().Me().Sure
 	effects := p.node.Poll(now)
 	if effects.Err != nil {
 		p.stops(effects.Err)
@@ -267,7 +264,6 @@ func (p *process) poll() {
 	}
 	p.noteStanding()
 	p.noteMended()
-	p.noteSureRebases(effects.Records, sure)
 	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
 	w.check.effects(p.id, p.answerable(effects))
 	p.checkFacts()

@@ -34,9 +34,6 @@ type disk struct {
 	spoiled bool
 	// unmended keeps it bad while it may have damage that the core has yet to find or to repair.
 	unmended bool
-	// skipped has all that its core ever has, and holes returns those of the last log that was opened.
-	skipped record.Holes
-	holes   func() record.Holes
 	// low counts the faults that leave it no room but for votes.
 	low int
 	// failing is true from a fault of its writes or syncs until the next start.
@@ -106,7 +103,7 @@ func (d *disk) open() (*store.Log, record.State) {
 	if !state.Sure {
 		w.result.Recoveries++
 	}
-	d.holes, d.failing = log.Holes, false
+	d.failing = false
 	d.opened(state)
 	return log, state
 }

@@ -72,7 +72,6 @@ func (w *world) startLines() {
 				p.reportDisk()
 				p.readOffers()
 				p.evenOut()
-				p.allowSkips()
 			})
 		}
 		w.After(w.upTo(stream.Promise/4/time.Duration(len(w.cores))), chores)

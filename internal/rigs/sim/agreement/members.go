@@ -360,7 +360,6 @@ type benchingPolicy struct {
 
 func (p benchingPolicy) Plan(v *paxos.View) paxos.Plan {
 	plan := p.AgreementPolicy.Plan(v)
-	plan.Skip = plan.Skip || p.w.shape.hasty
 	if p.w.nominees != 0 {
 		plan.Nominate, plan.Opinion.Heir = p.w.nominees.Has(v.Self) && v.Me().Ballot.Run != v.Me().Run, v.Self
 	}

@@ -178,12 +178,6 @@ func TestPlantedDefects(t *testing.T) {
 		"a checkpoint takes commands that nobody gave up": {
 			File: "internal/agreement/paxos/transfer.go", Old: "last.NextIndex() > n.view.DeletedBefore()", New: "false",
 		},
-		"a core skips while it recovers": {
-			File: "internal/agreement/paxos/skip.go", Old: " || !n.me.Sure", New: "",
-		},
-		"a checkpoint waits for no quorum": {
-			File: "internal/agreement/paxos/checkpoints.go", Old: "!n.view.Quorum(stored)", New: "stored == 0",
-		},
 		"the core that keeps least holds": {
 			File: "internal/storage/trim/trim.go", Old: "least = min(least, own)", New: "least = max(least%math.MaxUint64, own)",
 		},

@@ -247,9 +247,6 @@ func (w *world) checkRestored(parent stream.Epoch, next *world) {
 	for _, c := range next.cores {
 		log := c.process.log
 		for n := log.First().Number; n <= log.Last().Number; n++ {
-			if !c.disk.hasBlock(n) {
-				continue // It has just skipped that.
-			}
 			block, err := log.ReadBlock(n)
 			if err != nil {
 				w.fail(Durable, "restored core %d: %v", c.id, err)

@@ -156,10 +156,6 @@ func (p *process) checkRebases(records []record.Record) {
 			last = r.Header
 		case record.Rebase:
 			p.disk.mayLack = true
-			if p.skips(last, r) {
-				last = r.Header
-				continue
-			}
 			next, deleted := last.NextIndex(), max(p.w.check.deletedBefore, 1)
 			if next > deleted && (!r.Keep || p.w.options.retentions() != Uneven) {
 				p.w.fail(Durable, "core %d gives up the indexes %d to %d for a checkpoint", p.id, deleted, next-1)

@@ -113,8 +113,6 @@ type Result struct {
 	Generations, Regions int
 	// Expiries counts the trims that the retention made, and Fills the runs of blocks that came for holes.
 	Expiries, Fills int
-	// Skips counts the backlogs that were skipped.
-	Skips int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -177,7 +175,6 @@ type shape struct {
 	encoded              bool    // messages go through the wire format
 	restored             bool    // the cluster begins with a restore
 	manyWrongClocks      bool    // more than one wall clock may be wrong
-	hasty                bool    // cores skip every backlog that they may
 }
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -255,7 +252,6 @@ func (w *world) populate() {
 
 func (w *world) run() {
 	w.drawShape()
-	w.shape.hasty = w.options.Seed%7 < 3
 	w.tracef("%+v", w.shape)
 	w.populate()
 	w.startLines()

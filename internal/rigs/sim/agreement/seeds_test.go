@@ -93,7 +93,6 @@ func summarize(results []agreement.Result) string {
 		sum.Regions += r.Regions
 		sum.Expiries += r.Expiries
 		sum.Fills += r.Fills
-		sum.Skips += r.Skips
 		settled, survived = append(settled, r.Settled), append(survived, r.Survived)
 	}
 	sum.Settled, sum.Survived = slices.Max(settled), slices.Max(survived)

@@ -1,4 +1,4 @@
-# The skip loses commands, and is turned off
+# The skip loses commands, and is undone
 
 **Found** by an independent test of [2301](2301-a-core-that-commits-wait-for-skips-its-backlog.md) on real processes, by a model.
 
@@ -8,7 +8,7 @@ A writer that knew only the skipping core was told that the blocks were lacking.
 901 commands. The wrong guess was that a writer always asks every core.
 
 **Fix.** A core tells a writer of a hole only once no other core may fill it, and is unavailable until then. That also covers
-damage under repair, and refills. **Test.** `TestAnArchiveGivesUpNoSkippedCommand`.
+damage under repair, and refills. **Test.** `TestAnArchiveGivesUpNoCommandThatAnotherCoreHas`.
 
 ## A backlog that is still in memory is often not skipped
 
@@ -29,6 +29,9 @@ blocks. The holder then lost its disk, and 345 blocks were on none, with never m
 The same test found that cores skipped at plain restarts with no commit waiting, by one instant's view. And a filled hole has no
 checkpoints, so trims free nothing there, and a restore cannot end there.
 
-**Decision.** A loss is worse than the stall, so no policy asks for a skip, and H21 is open. The machine keeps the skip, which only
-tests reach, and the leader still makes the extra checkpoints. Before it is turned on: a recovery must wait for a hole until a sure
-majority lacks it too, the simulator must draw silences of over 10 s, and a fill must bring checkpoints.
+R5 also kept a new core from its vote while another was set aside. Thawing the list begins a generation in which nobody has voted yet,
+so the leader froze it again, 50 times a second. A removal can spin in the same way, and did before. That is open.
+
+**Decision.** A loss is worse than the stall, so the skip and R4 to R6 are deleted, and H21 is open. Searches and archives still wait for
+a hole that may be filled. A second attempt needs a recovery that waits for a hole until a sure majority lacks it too, a simulator that
+draws silences of over 10 s, and fills that bring checkpoints.
