@@ -106,7 +106,8 @@ func (p *process) delay() time.Duration {
 	} else if draw <= 2 {
 		most = p.disk.latency + p.disk.stall
 	}
-	return time.Duration(p.rng.Int64N(int64(most) + 1))
+	// It is waited for by the core's clock, whose rate makes no disk slower.
+	return time.Duration(float64(p.rng.Int64N(int64(most)+1)) * p.clock.rate)
 }
 
 // lingerFor returns how long bytes wait for a publisher or a reader. While the faults last
