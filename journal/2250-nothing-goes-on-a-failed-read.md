@@ -28,6 +28,6 @@ not begun.
 `TestACoreWhoseLastSegmentIsUnreadableRepairsItself`, `TestMostCoresWaitForTheirStorageHoweverLongItIsAway`.
 
 **Cost.** A core that waits has no status, only its log. A checkpoint that is unreadable for good stays, and the scrub reports it,
-until a trim passes it. Cores of v0.4.0 do not tell whether they are whole. At first they counted only while they voted, and an independent
-test showed one bad sector then stopping a half-upgraded cluster after a blackout. They now count once they have an epoch
-(`TestCoresOfAnEarlierReleaseCanRefillAnotherAfterABlackout`), so such a cluster is only as safe as v0.4.0 was.
+until a trim passes it. Cores of v0.4.0 do not tell whether they are whole, so they count only while they vote. An independent
+test showed that one bad sector then stops a half-upgraded cluster after a blackout, until the others are upgraded. To presume them whole ended that, but another test then
+had a passing fault cut the last copy of commands beside a damaged one. Their statuses are alike in both cases, so the wait stays (`TestNoCoreIsPresumedWhole`).

@@ -7,17 +7,15 @@ import (
 	"tidewater.example/tidewater/internal/operator/admin"
 )
 
-func TestCoresOfAnEarlierReleaseCanRefillAnotherAfterABlackout(t *testing.T) {
-	for _, c := range []struct {
-		reads uint32
-		epoch uint64
-		want  bool
-	}{{5, 70, true}, {5, 0, false}, {6, 70, false}} {
-		list := []*v1.CorePeer{{Name: "a", Role: "voter"}, {Name: "b", Role: "voter"}, {Name: "c", Role: "voter"}}
-		detail := admin.Detail{NodeStatus: &v1.NodeStatus{ReadsFormat: c.reads, Epoch: c.epoch, Agreement: &v1.Agreement{Cores: list}}}
-		report := admin.Report{Cores: 3, Nodes: []admin.Node{{Name: "b", Detail: detail}, {Name: "c", Detail: detail}}}
-		if report.CanRefill("a") != c.want {
-			t.Errorf("want %+v", c)
-		}
+// canRefill reports whether two cores of three, which have an epoch and do not vote, can refill the third.
+func canRefill(readsFormat uint32, whole bool) bool {
+	list := []*v1.CorePeer{{Name: "a", Role: "voter"}, {Name: "b", Role: "voter"}, {Name: "c", Role: "voter"}}
+	detail := admin.Detail{NodeStatus: &v1.NodeStatus{ReadsFormat: readsFormat, Epoch: 70, Agreement: &v1.Agreement{Cores: list, Whole: whole}}}
+	return admin.Report{Cores: 3, Nodes: []admin.Node{{Name: "b", Detail: detail}, {Name: "c", Detail: detail}}}.CanRefill("a")
+}
+
+func TestNoCoreIsPresumedWhole(t *testing.T) {
+	if earlier, damaged, whole := canRefill(5, false), canRefill(6, false), canRefill(6, true); earlier || damaged || !whole {
+		t.Errorf("cores of v0.4.0 give %v, damaged ones %v, and whole ones %v", earlier, damaged, whole)
 	}
 }
