@@ -22,3 +22,5 @@ A replacement that v0.4.0 has prepared left no former file, and is still taken t
 | Without a spare's file, `issue --renew` made one that stopped the core | It refuses |
 
 The same test shows all three.
+
+A test of this fix, by a model, found that `revoke --keep-latest` then left the unused spare's file valid, since that is dated later. It now refuses.

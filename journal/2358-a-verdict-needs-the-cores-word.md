@@ -36,6 +36,7 @@ A tick is also no proof of the present. A thief can show one from before a resto
 **Found by** an independent test of the depots, by a model. A restore undid a trim while one depot reached no core. Its reader got a `TrimmedError` for commands that the cores had.
 
 **Fix.** A node that is out of touch has its reader wait. After a silence a receiver waits 3 s more, since what ends one may be as old.
+That wait is only for trims and losses. The audit showed that it held up the `EpochError` after every restore, and a needless undo loses nothing.
 
 **Test.** `TestANodeThatIsCutOffGivesNoVerdict`.
 

@@ -485,7 +485,15 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2263](2263-a-restore-undid-a-snapshot-but-not-its-trim.md): A restore undid a snapshot but not its trim
 - [2264](2264-a-backup-of-a-removed-core.md): A backup of a removed core
 - [2265](2265-a-status-waited-for-a-read.md): A status waited for a read
+- [2266](2266-a-trim-freed-no-fills.md): A trim freed no fills
 - [2300](2300-a-trail-proves-nothing-before-its-first-step.md): A trail proves nothing before its first step
+- [2301](2301-a-core-that-commits-wait-for-skips-its-backlog.md): A core that commits wait for skips its backlog (H21)
+- [2302](2302-witnesses-that-fail-together.md): Witnesses that fail together (H22, H4)
+- [2303](2303-a-publication-waits-for-a-core-that-gains.md): A publication waits for a core that gains (H11)
+- [2304](2304-more-checks-put-back.md): More checks put back (C3 to C6, C8, C10, C14, C17, C32, C34)
+- [2305](2305-a-region-returns-over-short-queues.md): A region returns over short queues (D11, D7)
+- [2306](2306-the-skip-is-undone.md): The skip loses commands, and is undone
+- [2307](2307-a-slow-clock-stretched-a-stall.md): A slow clock stretched a simulated stall
 - [2350](2350-a-place-belongs-to-keys-and-credentials.md): A worker's place belongs to its keys and credentials
 - [2351](2351-a-guest-that-no-node-counts.md): A guest that no node counts
 - [2352](2352-names-at-cores.md): Names at cores, after a restore and after a removal
@@ -504,6 +512,7 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2404](2404-receipts-of-a-busy-host.md): A busy receiver got nearly all pieces on one connection (D12)
 - [2405](2405-a-relay-that-told-only-its-children.md): A relay in trouble told nobody but its children (part of S7)
 - [2406](2406-places-at-a-full-node.md): A large fleet behind NAT was late (D10)
+- [2407](2407-late-deliveries-that-stay-open.md): Late deliveries that stay open
 - [2500](2500-format-6.md): Format 6, and how a new cluster gets there
 - [2501](2501-an-ended-attempt-stays-ended.md): An attempt that has ended stays ended (W11, W32, O11)
 - [2502](2502-promises-that-had-left-the-manual.md): Promises that had left the manual

@@ -45,6 +45,9 @@ func TestARenewalAfterAnUnusedSpareFitsTheRunningCore(t *testing.T) {
 	equal(t, "the machine of the new key", issued().Self().Spare, former.Credentials().Self().Spare)
 	equal(t, "that the new key lasts its full time", time.Until(issued().Self().Expiry) > identity.DefaultValidity-6*time.Hour, true)
 	equal(t, "the revocation of the running core", issued().CheckRevoked(former.Credentials().Self()), nil)
+	if _, err := folder.Revoke(former.Credentials(), []string{"a"}, true); err == nil || !strings.Contains(err.Error(), "unused spare") {
+		t.Errorf("a revocation that would leave the spare's file valid: %v", err)
+	}
 
 	former.Close()
 	if _, err := folder.FindMachine(t.Context(), "a", nil); err == nil || !strings.Contains(err.Error(), "give --cores") {

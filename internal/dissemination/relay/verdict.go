@@ -26,7 +26,8 @@ func (r *Relay) withholds(at subscribe.Position, err error) bool {
 	}
 	now := r.lock()
 	defer r.unlock()
-	return r.outOfTouch(now) || now < r.sureAt
+	_, undo := errors.AsType[*subscribe.EpochError](err) // Every restore ends a silence, and its readers must hear at once.
+	return r.outOfTouch(now) || now < r.sureAt && !undo
 }
 
 // evidence returns the tick that bears a verdict out, if any does.

@@ -34,3 +34,26 @@ func TestANodeThatIsCutOffGivesNoVerdict(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatHearsTheCoresAgainTellsOfAnUndoAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		f.commit(10, 5)
+		f.Restore(5)
+		r := f.receiver()
+		time.Sleep(2 * stream.Promise)
+		f.SetLive(false)
+		time.Sleep(2 * stream.Promise)
+		f.SetLive(true)
+		for r.Status().GetWaitingFor() != "" {
+			time.Sleep(10 * time.Millisecond)
+		}
+		ctx, cancel := context.WithTimeout(f.ctx, stream.Promise)
+		defer cancel()
+		for _, err := range r.Subscribe(ctx, tidewater.Position{Index: 40, Epoch: 1}) {
+			if _, told := errors.AsType[*tidewater.EpochError](err); !told {
+				t.Errorf("the reader gets %v", err)
+			}
+		}
+	})
+}

@@ -80,13 +80,17 @@ func (f *Folder) beforeSpare(r identity.Request) (issued time.Time, waits bool) 
 	if r.Role != identity.Core || err != nil || own.Spare != r.Spare || own.Ticket != r.Seat.Ticket {
 		return issued, false
 	}
+	return identity.EffectiveAt(own.Issued).Add(2 * time.Nanosecond), f.spareWaits(own)
+}
+
+// spareWaits reports whether one has been prepared to replace a machine that is not revoked.
+func (f *Folder) spareWaits(own identity.Certificate) bool {
 	asker, err := f.asker()
 	if err != nil || asker.CheckRevoked(own.Peer) != nil {
-		return issued, false
+		return false
 	}
-	others, _ := f.otherMachines(r.Name, asker) // FindMachine reports it
-	waits = slices.ContainsFunc(others, func(m machine) bool { return m.Spare.Since > own.Spare.Since })
-	return identity.EffectiveAt(own.Issued).Add(2 * time.Nanosecond), waits
+	others, _ := f.otherMachines(own.Name, asker) // FindMachine reports it
+	return slices.ContainsFunc(others, func(m machine) bool { return m.Spare.Since > own.Spare.Since })
 }
 
 // RenewOtherMachines is Renew for those of the cores in its results. knowing has the cluster's revocations.

@@ -80,6 +80,10 @@ func (f *Folder) revocationBeforeLatest(names ...string) (all []byte, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("there is nothing to keep for %s: %w", name, err)
 		}
+		if kept.Role == identity.Core && f.spareWaits(kept) {
+			return nil, fmt.Errorf("%s has an unused spare, whose later file would stay valid. Start that spare, which revokes all "+
+				"earlier files, or run tidewater cores replace again and start the new one", name)
+		}
 		revocation, err := f.Authority.Revoke(name, kept.Issued.Add(-time.Nanosecond))
 		if err != nil {
 			return nil, err

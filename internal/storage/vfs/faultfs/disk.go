@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +20,8 @@ const ledgerDir = ".synced"
 const firstSectorBytes = 512
 
 // Disk is the real file system, with one folder of append-only files in which
-// syncs can be slowed, and unsynced writes dropped by PowerCut. A file's first sector
-// may be written again, which a PowerCut keeps.
+// syncs can be slowed, and unsynced writes dropped by PowerCut. The first sector of the log's
+// note "reached" may be written again, which a PowerCut keeps.
 // What a process left unsynced stays so, whoever syncs it later, as if its sync had
 // failed. Files elsewhere are left alone.
 type Disk struct {
@@ -102,8 +103,10 @@ func (f *writtenFile) WriteAt(offset int64, parts ...[]byte) error {
 	for _, p := range parts {
 		end += int64(len(p))
 	}
-	if written := f.written.Load(); offset != written && end > min(written, firstSectorBytes) {
-		return &fs.PathError{Op: "write", Path: f.name, Err: errors.New("neither at the end of the file, nor within its first sector")}
+	written := f.written.Load()
+	rewritesNote := strings.HasPrefix(filepath.Base(f.name), "reached") && end <= min(written, firstSectorBytes)
+	if offset != written && !rewritesNote {
+		return &fs.PathError{Op: "write", Path: f.name, Err: errors.New("not at the end of the file")}
 	}
 	f.written.Store(max(f.written.Load(), end))
 	return f.File.WriteAt(offset, parts...)
