@@ -1,11 +1,14 @@
 package paxos_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -46,4 +49,30 @@ func TestNoPolicyMakesCommitsHangOnOneWitness(t *testing.T) {
 	if !slices.Contains(s.cores[0].decided, 7) {
 		t.Errorf("two of three cores decide nothing, as %+v", s.cores[0].Cores().Seats[:3])
 	}
+}
+
+func TestARunningCoreLeavesWhileAnotherIsSetAside(t *testing.T) {
+	s := newScript(t, 5)
+	for _, m := range s.cores {
+		m.policy.gone, m.policy.benched, m.policy.covered = paxos.Only(4), paxos.Only(4), 0b11
+	}
+	s.elect(0, 1, 2, 3)
+	leader := s.cores[0]
+	list := *leader.Cores()
+	if !list.Frozen {
+		t.Fatal("no core is set aside")
+	}
+	list.Generation, list.Seats[1].Leaving = list.Generation+1, true
+	var proposer facts.Proposer
+	if err := proposer.Propose(1, facts.Reseat{Cores: list}, nil); err != nil {
+		t.Fatal(err)
+	}
+	leader.Submit(s.now, proposer.Take(facts.Docket{}))
+	s.talk(0, 1, 2, 3)
+	s.talk(0, 1, 2, 3)
+	var failure error
+	if now := leader.Cores(); now.Seats[1].Role != "" {
+		failure = fmt.Errorf("it is still listed in generation %d", now.Generation)
+	}
+	knownbug.Always(t, "A removal can stall while another core is set aside", failure)
 }
