@@ -14,3 +14,6 @@ log does not grow, and only the cluster decides what is deleted. A hung disk doe
 **Tests.** `TestACoreOutlastsAFullDiskAndMakesTheTrimThatFreesIt`, `TestADiskThatHangsCountsAsNoRoom`.
 
 **Cost.** One `statfs` for each write while the disk is low.
+
+CI then failed `TestACoreThatReturnsWithANearlyFullDiskCatchesUp`, as did 16 of 139 further runs. The writer wanted room for its whole queue twice over, so
+4 MB waited for good on a disk with 8 MB free. It now writes as many records as fit.

@@ -70,22 +70,32 @@ func (c *Core) store(ctx context.Context, waiting []write) (count int, err error
 		}
 		records = append(records, next.records...)
 	}
-	if err := c.awaitRoom(ctx, records); err != nil {
-		return 0, err
+	for {
+		fit, err := c.awaitRoom(ctx, records[count:])
+		if err == nil {
+			err = c.log.Append(fit)
+		}
+		if count += len(fit); err != nil || count == len(records) {
+			return count, err
+		}
 	}
-	return len(records), c.log.Append(records)
 }
 
-// awaitRoom keeps the log from filling the last of its disk, for only a core that runs, or can start, makes a trim.
-// To the others it meanwhile looks like a disk that hangs.
-func (c *Core) awaitRoom(ctx context.Context, records []record.Record) error {
-	for warned := false; !c.diskRoomy.Load() && !c.log.Fits(records); warned = true {
+// awaitRoom returns the first of some records, once they leave room for a start and a trim: only a core that runs, or
+// can start, makes one. To the others it meanwhile looks like a disk that hangs.
+func (c *Core) awaitRoom(ctx context.Context, records []record.Record) ([]record.Record, error) {
+	for warned := false; !c.diskRoomy.Load() && !c.log.Fits(records); {
+		if len(records) > 1 { // A start writes the last frame again, so smaller ones need less room.
+			records = records[:len(records)/2]
+			continue
+		}
 		if !warned {
 			c.announce(slog.LevelWarn, "no space is left on the disk, so the log waits; add space, or trim the log")
+			warned = true
 		}
 		if err := wake.After(ctx, houseEvery); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return records, nil
 }
