@@ -145,7 +145,7 @@ func (c *Client) AwaitEnd(ctx context.Context, l Lease) error {
 		kept := e != nil && !inForce
 		switch {
 		case (inForce && e.hasToken(l.Token)) || (kept && l.Token == 0):
-			return e.end()
+			return e.keptUntil()
 		case !c.table.tokens.past(l.Token, p):
 			return now(p).Add(1) // the replica has yet to see the grant
 		}

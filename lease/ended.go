@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 const (
 	// keptWithdrawals is how many of the latest withdrawals are remembered whatever their age.
 	keptWithdrawals = 4096
-	// From format 6 on, those before are remembered for keptFor, up to maxKept, and so are releases.
+	// From format 6 on, those before are remembered for keptFor, up to maxKept, and so are releases and expiries.
 	keptFor = 24 * time.Hour
 	maxKept = 1 << 18
 	// ownIDPrefix starts an id that no other Client knows. Its requests keep their order, so none repeats it late.
@@ -37,6 +38,8 @@ type ended struct {
 	Withdrawn       []uint64 `json:"withdrawn,omitempty"`
 	WithdrawnBefore attempts `json:"withdrawn_earlier,omitzero"`
 	Released        attempts `json:"released,omitzero"`
+	// Expired have not ended, but a late release of their leases ends them.
+	Expired attempts `json:"expired,omitzero"`
 }
 
 func digestOf(name, id string) uint64 {
@@ -56,20 +59,39 @@ func (e *ended) noteWithdrawal(r request, command tidewater.Command) {
 	}
 	if e.Withdrawn = append(e.Withdrawn, digest); len(e.Withdrawn) > keptWithdrawals {
 		if hasFormat6(command) {
-			e.WithdrawnBefore.add(e.Withdrawn[0], command.LeaseTime)
+			e.WithdrawnBefore.add(attempt{Digest: e.Withdrawn[0]}, command.LeaseTime)
 		}
 		e.Withdrawn = e.Withdrawn[1:]
 	}
 }
 
-func (e *ended) noteRelease(of *entry, command tidewater.Command) {
-	if hasFormat6(command) && of.ID != "" && !strings.HasPrefix(of.ID, ownIDPrefix) {
-		e.Released.add(digestOf(of.Name, of.ID), command.LeaseTime)
+// mayBeRepeated reports whether a lease's request has an id that its caller chose.
+func (e *entry) mayBeRepeated() bool { return e.ID != "" && !strings.HasPrefix(e.ID, ownIDPrefix) }
+
+func grantOf(name string, token uint64) uint64 { return digestOf(name, strconv.FormatUint(token, 10)) }
+
+func (e *ended) noteExpiry(of *entry) {
+	if of.Format6 && of.mayBeRepeated() {
+		e.Expired.add(attempt{Digest: digestOf(of.Name, of.ID), Grant: grantOf(of.Name, of.Token)}, of.end())
+	}
+}
+
+// noteRelease takes a release, and its name's entry, which may be nil.
+func (e *ended) noteRelease(r request, of *entry, command tidewater.Command) {
+	switch {
+	case !hasFormat6(command):
+	case of == nil || !of.hasToken(r.Token):
+		grant := grantOf(r.Name, r.Token)
+		if i := slices.IndexFunc(e.Expired.List, func(a attempt) bool { return a.Grant == grant }); i >= 0 {
+			e.Released.add(attempt{Digest: e.Expired.List[i].Digest}, command.LeaseTime)
+		}
+	case of.mayBeRepeated():
+		e.Released.add(attempt{Digest: digestOf(of.Name, of.ID)}, command.LeaseTime)
 	}
 }
 
 func (e *ended) clone() ended {
-	return ended{slices.Clone(e.Withdrawn), e.WithdrawnBefore.clone(), e.Released.clone()}
+	return ended{slices.Clone(e.Withdrawn), e.WithdrawnBefore.clone(), e.Released.clone(), e.Expired.clone()}
 }
 
 // attempts are each remembered for keptFor, up to maxKept.
@@ -81,6 +103,8 @@ type attempts struct {
 
 type attempt struct {
 	Digest uint64 `json:"id"`
+	// Grant is the digest of an expired lease's name and token.
+	Grant uint64 `json:"grant,omitempty"`
 	// Second is the lease time at which it was added.
 	Second int64 `json:"at"`
 }
@@ -100,9 +124,10 @@ func (a *attempts) count() map[uint64]int {
 	return a.counts
 }
 
-func (a *attempts) add(digest uint64, at time.Time) {
-	a.count()[digest]++
-	a.List = append(a.List, attempt{digest, at.Unix()})
+func (a *attempts) add(one attempt, at time.Time) {
+	one.Second = at.Unix()
+	a.count()[one.Digest]++
+	a.List = append(a.List, one)
 	for oldest := at.Add(-keptFor).Unix(); len(a.List) > maxKept || a.List[0].Second < oldest; a.List = a.List[1:] {
 		forgotten := a.List[0].Digest
 		if a.counts[forgotten]--; a.counts[forgotten] == 0 {

@@ -3,6 +3,8 @@ package lease
 import (
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater"
 )
 
 // MaxWaiters is how many callers have a place in line for one name. More wait behind them, in no order.
@@ -11,7 +13,7 @@ const MaxWaiters = 1 << 14
 // entry is a name that is held, or waited for, or both.
 //
 // A free name is not given to the first in line, who may be dead, but kept for it to claim.
-// Each waiter's turn begins a while after that of the one before, and does not end. So waiting
+// Each waiter's turn begins a while after that of the one before. So waiting
 // takes no commands, and a dead waiter costs only that while. It is shorter further back:
 // the k-th gets 1/k of what it asked for, so that a thousand dead cost as much as seven or eight at the front.
 type entry struct {
@@ -25,6 +27,9 @@ type entry struct {
 	Void bool `json:"void,omitempty"`
 	// Freed is the lease time since which the name is free.
 	Freed time.Time `json:"freed,omitzero"`
+	// Format6 says that the name was asked for in that format. An expiry cannot go by its command's
+	// format, since replicas that read different keys notice it at different commands.
+	Format6 bool `json:"format6,omitempty"`
 
 	byID  map[string]*waiter
 	turns time.Duration // of the whole line
@@ -34,8 +39,13 @@ type entry struct {
 type waiter struct {
 	ID         string `json:"id"`
 	TurnMillis uint64 `json:"turn_ms"`
+	// Again is the lease time at which it should ask again, if it has asked since the name is free.
+	Again time.Time `json:"again,omitzero"`
+	// Until is the end of its notice, if it has one.
+	Until time.Time `json:"until,omitzero"`
 
 	after time.Duration // from when the name is free to this turn
+	turn  time.Duration // from this turn to the next
 }
 
 func (e *entry) held() bool { return e.Token != 0 }
@@ -51,34 +61,66 @@ func (e *entry) hasToken(token uint64) bool {
 
 // end is the lease time at which the lease ends or, if there is none, the line is forgotten.
 func (e *entry) end() time.Time {
+	if e.Format6 && !e.held() {
+		return e.keptUntil().Add(keptFor)
+	}
+	return e.keptUntil()
+}
+
+// keptUntil is the lease time at which the lease ends or, if there is none, the last turn.
+func (e *entry) keptUntil() time.Time {
 	if e.held() {
 		return e.Lease.end()
 	}
 	return e.Freed.Add(e.turns)
 }
 
-// turnOf returns the lease time from which a caller may take the name, if nothing changes.
-func (e *entry) turnOf(id string) time.Time {
-	free := e.Freed
+func (e *entry) freeFrom() time.Time {
 	if e.held() {
-		free = e.Lease.end()
+		return e.Lease.end()
 	}
-	if w := e.byID[id]; w != nil {
-		return free.Add(w.after)
+	return e.Freed
+}
+
+// turnOf returns the lease time at which a caller should ask for the name, if nothing changes.
+func (e *entry) turnOf(id string) time.Time {
+	switch w := e.byID[id]; {
+	case w == nil:
+		return e.freeFrom().Add(e.turns)
+	case e.Format6:
+		return e.due(w)
+	default:
+		return e.freeFrom().Add(w.after)
 	}
-	return free.Add(e.turns)
+}
+
+// isFreeFor reports whether a caller may take the name.
+func (e *entry) isFreeFor(id string, at time.Time) bool {
+	isBehind := e.Format6 && e.byID[id] != nil && e.Line[0].ID != id
+	return !e.held() && !isBehind && !e.turnOf(id).After(at)
+}
+
+// obstacle is what a caller is told who may not take the name.
+func (e *entry) obstacle(id string, command tidewater.Command) Lease {
+	if e.inForce() {
+		return e.Lease
+	}
+	until := e.keptUntil()
+	if turn := e.turnOf(id); !e.held() && turn.After(until) {
+		until = turn
+	}
+	return Lease{Name: e.Name, Deadline: until, Expires: command.Time.Add(until.Sub(command.LeaseTime))}
 }
 
 // join gives a caller the last place, unless it has one.
-func (e *entry) join(id string, turnMillis uint64) {
-	if e.byID[id] != nil || len(e.Line) == MaxWaiters {
+func (e *entry) join(w waiter) {
+	if e.byID[w.ID] != nil || len(e.Line) == MaxWaiters {
 		return
 	}
 	if e.byID == nil {
 		e.byID = map[string]*waiter{}
 	}
-	w := &waiter{ID: id, TurnMillis: turnMillis}
-	e.Line, e.byID[id] = append(e.Line, w), w
+	e.Line, e.byID[w.ID] = append(e.Line, &w), &w
 	e.schedule(len(e.Line) - 1)
 }
 
@@ -90,13 +132,27 @@ func (e *entry) leave(id string) {
 }
 
 // serve takes a caller out of the line, with all ahead of it, who have let their turns pass.
-func (e *entry) serve(id string) { e.drop(0, slices.Index(e.Line, e.byID[id])+1) }
+// Those behind it need not ask until the name is free again.
+func (e *entry) serve(id string) {
+	place := slices.Index(e.Line, e.byID[id])
+	e.drop(0, place+1)
+	for _, w := range e.Line {
+		if w.Again = (time.Time{}); place >= 0 {
+			w.Until = time.Time{}
+		}
+	}
+}
 
 func (e *entry) drop(from, to int) {
 	for _, w := range e.Line[from:to] {
 		delete(e.byID, w.ID)
 	}
-	e.Line, e.turns = slices.Delete(e.Line, from, to), 0
+	e.Line = slices.Delete(e.Line, from, to)
+	e.reschedule()
+}
+
+func (e *entry) reschedule() {
+	e.turns = 0
 	for i := range e.Line {
 		e.schedule(i)
 	}
@@ -104,15 +160,16 @@ func (e *entry) drop(from, to int) {
 
 // schedule puts the turn of the i-th waiter after those of all before it.
 func (e *entry) schedule(i int) {
-	e.Line[i].after = e.turns
-	e.turns += time.Duration(e.Line[i].TurnMillis) * time.Millisecond / time.Duration(i+1)
+	w := e.Line[i]
+	w.after, w.turn = e.turns, time.Duration(w.TurnMillis)*time.Millisecond/time.Duration(i+1)
+	e.turns += w.turn
 }
 
 // clone returns a copy that shares nothing, and works out all that is not stored.
 func (e *entry) clone() *entry {
-	c := &entry{Lease: e.Lease, ID: e.ID, Void: e.Void, Freed: e.Freed}
+	c := &entry{Lease: e.Lease, ID: e.ID, Void: e.Void, Freed: e.Freed, Format6: e.Format6}
 	for _, w := range e.Line {
-		c.join(w.ID, w.TurnMillis)
+		c.join(*w)
 	}
 	return c
 }

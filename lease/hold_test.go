@@ -281,14 +281,18 @@ func TestHoldWithSlowVerdicts(t *testing.T) {
 	}
 }
 
-func TestWaitersAreServedInOrderForThreeCommandsEach(t *testing.T) {
+func TestWaitersAreServedInOrderForThreeCommandsEach(t *testing.T) { serveWaiters(t, 0, 3) }
+
+func TestWaitersBehindTheDeadSendOneCommandMore(t *testing.T) { serveWaiters(t, 20, 4) }
+
+func serveWaiters(t *testing.T, dead int, commandsEach uint64) {
 	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
 		const callers = 200
 		if _, err := client.Acquire(t.Context(), "route", "dead", 10*time.Minute); err != nil {
 			t.Fatal(err)
 		}
-		for dead := range 20 {
-			s.apply([]byte(`{"lease":"acquire","name":"route","holder":"dead","ttl_ms":60000,"turn_ms":2000,"id":"` + strconv.Itoa(dead) + `"}`))
+		for id := range dead {
+			s.queueDeadWaiter(id)
 		}
 		var order []int
 		var all sync.WaitGroup
@@ -306,7 +310,7 @@ func TestWaitersAreServedInOrderForThreeCommandsEach(t *testing.T) {
 			synctest.Wait()
 		}
 		all.Wait()
-		if commands := s.progress.Next.Index - first; len(order) != callers || !slices.IsSorted(order) || commands != 3*callers {
+		if commands := s.progress.Next.Index - first; len(order) != callers || !slices.IsSorted(order) || commands != commandsEach*callers {
 			t.Errorf("%d commands served %v", commands, order)
 		}
 		if late := time.Since(began) - 10*time.Minute; late > 8*time.Second {

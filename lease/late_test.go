@@ -255,16 +255,14 @@ func TestARequestWithoutItsKeyIsObeyedOrRefused(t *testing.T) {
 }
 
 func TestALateRepeatTakesNoNameAfterALateRelease(t *testing.T) {
-	var failure error
 	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
 		claim := lease.Claim{Name: "route", Holder: "ada", TTL: time.Second, ID: "1"}
 		grant, err := client.Claim(t.Context(), claim)
 		if time.Sleep(time.Minute); err != nil || !errors.Is(client.Release(t.Context(), grant.Lease), lease.ErrEnded) {
 			t.Fatal("the lease was not granted, or did not expire:", err)
 		}
-		if _, err := client.Claim(t.Context(), claim); err == nil {
-			failure = errors.New("the repeat was granted")
+		if _, err := client.Claim(t.Context(), claim); !errors.Is(err, lease.ErrEnded) {
+			t.Errorf("the repeat ended with %v", err)
 		}
 	})
-	knownbug.Always(t, "A `Release` that comes after the lease's end does not end the attempt", failure)
 }

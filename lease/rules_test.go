@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -156,16 +155,4 @@ func TestLinesAndTokensSurviveSnapshots(t *testing.T) {
 	if kept == 0 {
 		t.Error("the name was never kept for the line")
 	}
-}
-
-func TestAnOutageKeepsTheLine(t *testing.T) {
-	table := new(lease.Table)
-	play(t, table, 1, 0, []step{{0, wait("ada"), nil}, {0, wait("bob"), errHeld}})
-	// Nothing is committed for an hour, and then a newcomer's request comes just before Bob's.
-	const hour = 3_600_000
-	var failure error
-	if table.Apply(tidewater.Command{Index: 3, Time: at(hour), LeaseTime: at(hour), Data: []byte(wait("dora"))}) == nil {
-		failure = errors.New("a newcomer has overtaken a waiter who had no chance to take its turn")
-	}
-	knownbug.Always(t, "An outage can reorder the waiters for a lease", failure)
 }

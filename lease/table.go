@@ -93,13 +93,7 @@ func (t *Table) Apply(command tidewater.Command) error {
 	t.noteRestores(command.Restores)
 	at := leaseTime(command.LeaseTime, command.Time)
 	for len(t.byEnd) > 0 && !t.byEnd[0].end().After(at) {
-		e := t.byEnd[0]
-		expired := e.Lease
-		if !e.held() {
-			t.remove(e) // all who waited have let their turns pass
-		} else if t.vacate(e, e.end()); t.OnExpire != nil {
-			t.OnExpire(expired)
-		}
+		t.expire(t.byEnd[0])
 	}
 	r, err := requestIn(command)
 	if err != nil {
@@ -111,10 +105,22 @@ func (t *Table) Apply(command tidewater.Command) error {
 	e := t.byName[r.Name]
 	if r.Op == withdraw {
 		t.ended.noteWithdrawal(r, command)
-	} else if r.Op == release && e != nil && e.hasToken(r.Token) {
-		t.ended.noteRelease(e, command)
+	} else if r.Op == release {
+		t.ended.noteRelease(r, e, command)
 	}
 	return t.obey(r, e, command)
+}
+
+func (t *Table) expire(e *entry) {
+	if !e.held() {
+		t.remove(e) // all who waited have let their turns pass
+		return
+	}
+	expired := e.Lease
+	t.ended.noteExpiry(e)
+	if t.vacate(e, e.end()); t.OnExpire != nil {
+		t.OnExpire(expired)
+	}
 }
 
 // obey takes a request, and its name's entry, which may be nil.
@@ -166,20 +172,12 @@ func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
 		if hasFormat6(command) && r.Holder != e.Holder {
 			return errIDOf(e.Holder)
 		}
-	case e.held() || e.turnOf(r.ID).After(command.LeaseTime):
-		if r.TurnMillis > 0 {
-			e.join(r.ID, r.TurnMillis)
-			t.settle(e)
-		}
-		obstacle := e.Lease
-		if !e.inForce() {
-			obstacle = Lease{Name: e.Name, Deadline: e.end()}
-			obstacle.Expires = command.Time.Add(e.end().Sub(command.LeaseTime))
-		}
-		return &HeldError{obstacle}
+	case !t.queueUp(r, e, command):
+		return &HeldError{e.obstacle(r.ID, command)}
 	default:
 		e.serve(r.ID)
 	}
+	e.Format6 = hasFormat6(command)
 	if !e.held() {
 		e.Holder, e.ID, e.Freed, e.Token = r.Holder, r.ID, time.Time{}, command.Index
 		if !command.LeaseTime.IsZero() {
@@ -188,6 +186,28 @@ func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
 	}
 	t.prolong(e, r, command)
 	return nil
+}
+
+// queueUp reports whether a caller may take a name. If not, it has a place in line, if it wants one.
+func (t *Table) queueUp(r request, e *entry, command tidewater.Command) bool {
+	at := command.LeaseTime
+	e.Format6 = hasFormat6(command)
+	e.hear(r.ID)
+	pressing := e.Format6 && !e.held()
+	moved := pressing && e.dismiss(at)
+	if r.TurnMillis > 0 {
+		e.join(waiter{ID: r.ID, TurnMillis: r.TurnMillis})
+	}
+	if pressing {
+		e.press(r.ID, at)
+	}
+	if e.isFreeFor(r.ID, at) {
+		return true
+	}
+	if t.settle(e); moved {
+		t.note(change{index: command.Index, name: r.Name})
+	}
+	return false
 }
 
 func (t *Table) prolong(e *entry, r request, command tidewater.Command) {

@@ -1,0 +1,63 @@
+package lease
+
+// Time alone costs no waiter its place, since the cores may have committed nothing in it. A waiter loses its place only
+// if another caller's request was committed when its own was overdue, and it has stayed silent through a notice that
+// began then. So each waiter asks after a quarter of the time to its turn, and the notices take the other three.
+//
+// These are the rules of an entry in format 6. Stored logs rest on them.
+
+import (
+	"slices"
+	"time"
+)
+
+func beforeNotice(d time.Duration) time.Duration { return d / 4 }
+
+func notice(d time.Duration) time.Duration { return d - beforeNotice(d) }
+
+// due returns the lease time at which a waiter should ask next.
+func (e *entry) due(w *waiter) time.Time {
+	if w.Again.IsZero() || w.after == 0 {
+		return e.freeFrom().Add(beforeNotice(w.after))
+	}
+	return w.Again
+}
+
+// hear notes that a caller is alive.
+func (e *entry) hear(id string) {
+	if w := e.byID[id]; w != nil {
+		w.Until = time.Time{}
+	}
+}
+
+// dismiss takes those out of the line whose notices have run out, and reports whether there were any.
+func (e *entry) dismiss(at time.Time) bool {
+	before := len(e.Line)
+	e.Line = slices.DeleteFunc(e.Line, func(w *waiter) bool {
+		silent := !w.Until.IsZero() && !w.Until.After(at)
+		if silent {
+			delete(e.byID, w.ID)
+		}
+		return silent
+	})
+	if len(e.Line) == before {
+		return false
+	}
+	e.reschedule()
+	return true
+}
+
+// press gives notice to all who are ahead of a caller, and overdue.
+func (e *entry) press(id string, at time.Time) {
+	for _, w := range e.Line {
+		if w.ID == id {
+			if !e.due(w).After(at) {
+				w.Again = at.Add(notice(w.after))
+			}
+			return
+		}
+		if w.Until.IsZero() && !e.due(w).Add(beforeNotice(w.turn)).After(at) {
+			w.Until = at.Add(notice(w.after + w.turn))
+		}
+	}
+}

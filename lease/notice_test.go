@@ -1,0 +1,126 @@
+package lease_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/lease"
+	"tidewater.example/tidewater/replica"
+)
+
+// outage is a replica whose requests are not committed for a while.
+type outage struct {
+	*simulated
+	from, to time.Time
+}
+
+func (o outage) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
+	if !time.Now().Before(o.from) {
+		time.Sleep(time.Until(o.to))
+	}
+	return o.simulated.SubmitKeyed(ctx, key, data)
+}
+
+func (s *simulated) queueDeadWaiter(id int) {
+	s.apply(fmt.Appendf(nil, `{"lease":"acquire","name":"route","holder":"dead","ttl_ms":60000,"turn_ms":2000,"id":"%d"}`, id))
+}
+
+// The outage begins before or during the turns, and each caller needs up to a second to find that it is over.
+func TestAnOutageKeepsTheLine(t *testing.T) {
+	for seed := range uint64(500) {
+		simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
+			if _, err := client.Acquire(t.Context(), "route", "dead", time.Second); err != nil {
+				t.Fatal(err)
+			}
+			from := time.Now().Add(1 + upTo(4*time.Second))
+			to := from.Add(upTo(12 * time.Second))
+			var order []int
+			var all sync.WaitGroup
+			const callers = 6
+			for caller := range callers {
+				if caller == callers-1 {
+					time.Sleep(time.Until(from)) // a newcomer
+				} else if random.IntN(3) == 0 {
+					s.queueDeadWaiter(caller)
+				}
+				client := lease.NewClient(outage{s, from, to.Add(upTo(time.Second))}, &s.table)
+				all.Go(func() {
+					err := client.Hold(t.Context(), "route", "ada", time.Minute, func(context.Context, lease.Lease) error {
+						order = append(order, caller)
+						return nil
+					})
+					if err != nil {
+						t.Errorf("seed %d: %v", seed, err)
+					}
+				})
+				synctest.Wait()
+			}
+			if all.Wait(); len(order) != callers || !slices.IsSorted(order) || time.Since(to) > 12*time.Second {
+				t.Errorf("seed %d: served %v, until %v after the outage", seed, order, time.Since(to))
+			}
+		})
+	}
+}
+
+func TestAWaiterWhoDiedLongAgoCostsOneTurnAtMost(t *testing.T) {
+	for _, patience := range []time.Duration{0, 2 * time.Second} {
+		simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+			s.queueDeadWaiter(1)
+			s.queueDeadWaiter(2)
+			time.Sleep(time.Hour)
+			grant, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, Patience: patience})
+			if time.Sleep(2 * time.Second); err != nil || client.Release(t.Context(), grant.Lease) != nil {
+				t.Fatalf("with a patience of %v: %v", patience, err)
+			}
+			if _, err := client.Acquire(t.Context(), "route", "bob", time.Hour); err != nil {
+				t.Errorf("after one with a patience of %v, the next caller got: %v", patience, err)
+			}
+		})
+	}
+}
+
+// One table reads only requests, and is loaded from a snapshot after each. The format changes on the way.
+func TestOtherCommandsAndSnapshotsChangeNoVerdict(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	var ofAllKeys, ofLeases lease.Table
+	var tokens []uint64
+	unseen := []string{`"again"`, `"until"`, `"expired"`, `"released"`}
+	for index, ms := 1, 0; index < 3000; index, ms = index+1, ms+random.IntN(500) {
+		id := fmt.Sprint(index/40 + random.IntN(8))
+		data := []string{"other", "other", wait(id), wait(id), wait(id)}[random.IntN(5)]
+		if len(tokens) > 0 && random.IntN(50) == 0 {
+			data = []string{withdraw(id), fmt.Sprintf(`{"lease":"release","name":"a","token":%d}`, tokens[len(tokens)-1])}[random.IntN(2)]
+		}
+		command := tidewater.Command{Index: uint64(index), Time: at(ms), LeaseTime: at(ms), Data: []byte(data), Format: min(5+index/300, 6)}
+		verdict := ofAllKeys.Apply(command)
+		if data == "other" {
+			continue
+		}
+		if l, held := ofAllKeys.Get("a", command.Time); held {
+			tokens = append(tokens, l.Token)
+		}
+		second := ofLeases.Apply(command)
+		want, _ := ofAllKeys.MarshalJSON()
+		got, _ := ofLeases.MarshalJSON()
+		if fmt.Sprint(verdict) != fmt.Sprint(second) || !bytes.Equal(got, want) {
+			t.Fatalf("command %d: %v and %v\n%s\n%s", index, verdict, second, want, got)
+		}
+		if err := ofLeases.UnmarshalJSON(got); err != nil {
+			t.Fatal(err)
+		}
+		unseen = slices.DeleteFunc(unseen, func(member string) bool { return bytes.Contains(got, []byte(member)) })
+	}
+	if len(unseen) > 0 {
+		t.Errorf("no table had %v", unseen)
+	}
+}
