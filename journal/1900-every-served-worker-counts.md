@@ -95,3 +95,6 @@ A restart that draws a new `instance` never meets this, nor does a caller that k
 - After a restore, a depot that restarted meanwhile needs `expect DEPOT` even if it runs the name.
 - A process that ends a `Read` loop, and leaves that connection open and unused, passes for a stuck worker.
 - Nothing was added to the way of a block.
+
+**A test that is gone.** `TestAWorkerPastTheLimitIsAnonymous` wanted a worker past the limit to go uncounted, which was
+the bug. `TestAWorkerPastTheLimitPreventsAYesUntilARecount` took its place.

@@ -103,10 +103,12 @@ func (t *Table) Apply(command tidewater.Command) error {
 		return fmt.Errorf("%w: the command has no time", ErrInvalid)
 	}
 	e := t.byName[r.Name]
-	if r.Op == withdraw {
+	switch r.Op {
+	case withdraw:
 		t.ended.noteWithdrawal(r, command)
-	} else if r.Op == release {
+	case release:
 		t.ended.noteRelease(r, e, command)
+	default:
 	}
 	return t.obey(r, e, command)
 }
