@@ -198,7 +198,7 @@ func (d *archiveDrill) restore(r restoring) {
 	var last uint64
 	for _, core := range d.cores {
 		d.note(d.emptyFolder(core))
-		own := []string{"restore", "--data-dir", d.path(core, "data"), "--credentials", d.credentials(core), "--from", d.archive}
+		own := []string{"restore", "--data-dir", d.path(core, "data"), "--credentials", d.credentials(core), "--from", d.archive, "--cores", d.vacant}
 		out, err := d.program.run(w.ctx, append(own, r.flags...)...)
 		last = numberAfter(`commands +\d+ to `, out)
 		if err != nil || last < r.least || last > r.most {

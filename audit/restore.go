@@ -105,7 +105,7 @@ func (n *nemesis) returnFromLastEpoch(cores []string) {
 // restoreOne follows the recipe on a stopped core.
 func (n *nemesis) restoreOne(core string) error {
 	err := n.emptyFolder(core)
-	n.operate("restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--from", n.backupDir())
+	n.operate("restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--from", n.backupDir(), "--cores", n.vacant)
 	return err
 }
 

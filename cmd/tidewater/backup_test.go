@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -90,6 +91,35 @@ func TestRestoreSignsNothingUnaskedWhileMostCoresAreSilentOrServe(t *testing.T) 
 		defer s.kill(i)
 	}
 	signsNothing()
+}
+
+func TestNothingIsSignedUnaskedUnlessEveryCoreIsKnownToBeStopped(t *testing.T) {
+	s := newSite(t)
+	cores := s.Nodes.Addresses(identity.Core)
+	authority, config := t.TempDir(), filepath.Join(t.TempDir(), "tidewater.yaml") // Unlike that of "dev", it lists no nodes.
+	secrets := must(os.ReadFile(filepath.Join(s.Dir, "authority.pem")))(t)
+	equal(t, "the error of writing", os.WriteFile(filepath.Join(authority, "authority.pem"), secrets, 0o600), nil)
+	elsewhere := []string{vacantAddress(t), vacantAddress(t), vacantAddress(t)}
+	equal(t, "the error of writing", os.WriteFile(config, []byte("cores: "+strings.Join(elsewhere, ",")), 0o600), nil)
+	expect := func(signs bool, flags ...string) {
+		t.Helper()
+		for _, command := range [][]string{{"restore", "--from", s.backup}, {"format"}} {
+			out := succeeds(t, "", slices.Concat(command, flags, []string{
+				"--data-dir", t.TempDir(), "--authority", authority, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name),
+			})...)
+			if strings.Contains(out, "signed    by the authority") != signs || strings.Contains(out, foundNext) == signs {
+				t.Errorf("%s with %v says %s", command[0], flags, out)
+			}
+		}
+	}
+	expect(false)
+	expect(false, "--config", config)
+	s.kill(0)
+	s.kill(1)
+	expect(false, "--cores", strings.Join(cores[:2], ","))
+	expect(false, "--cores", strings.Join(cores, ",")) // The other two may have been removed since the backup.
+	s.kill(2)
+	expect(true, "--cores", strings.Join(cores, ","))
 }
 
 func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {

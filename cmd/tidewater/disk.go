@@ -122,6 +122,7 @@ func printReport(w io.Writer, r store.Report) {
 type formatCommand struct {
 	ownedDataFlags
 	Authority string `help:"The folder of the cluster's authority, to start a cluster over that has had a history. Without it, \"tidewater found\" may be needed." type:"path" placeholder:"DIR"`
+	oldCoresFlag
 }
 
 // Help is the long text of the command.
@@ -130,7 +131,7 @@ func (formatCommand) Help() string {
 		"start that one on an empty folder, and it refills from its peers."
 }
 
-func (c *formatCommand) Run() error {
+func (c *formatCommand) Run(ctx context.Context) error {
 	credentials, id, err := c.owner()
 	if err != nil {
 		return err
@@ -142,8 +143,8 @@ func (c *formatCommand) Run() error {
 	if credentials.OfFirstRelease() { // Its applications may hold positions in that release's epoch.
 		parent = stream.FirstEpoch
 	}
-	format := func() error { return store.FormatAfter(vfs.OS{}, c.DataDir, id, parent) }
-	if err := draftSigned(c.Authority, id.Cluster, c.DataDir, format, nil); err != nil {
+	format := func() (facts.Cores, error) { return facts.Cores{}, store.FormatAfter(vfs.OS{}, c.DataDir, id, parent) }
+	if err := c.draftSigned(ctx, credentials, c.Authority, c.DataDir, format); err != nil {
 		return err
 	}
 	fmt.Printf("made the log of %s in %s\n", credentials.Self().Name, c.DataDir)

@@ -35,6 +35,14 @@ func serveReleased(t *testing.T, dir, data string) (cores []string, as func(hold
 	}
 }
 
+// vacantAddress stands for that of a core which is stopped.
+func vacantAddress(t *testing.T) string {
+	reserved, release, err := loopback.Reserve(1, 0)
+	equal(t, "the error of reserving a port", err, nil)
+	t.Cleanup(release)
+	return reserved[0]
+}
+
 func commandLines(first, last int) string {
 	var lines strings.Builder
 	for index := first; index <= last; index++ {
@@ -94,7 +102,8 @@ func restoreReleased(t *testing.T, release string) {
 	dir := copyOfRelease(t, release)
 	data := filepath.Join(dir, "restored")
 	contains(t, "the report", succeeds(t, "", "verify", "--data-dir", filepath.Join(dir, "backup")), "commands  7 to 10")
-	succeeds(t, "", "restore", "--data-dir", data, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", filepath.Join(dir, "backup"))
+	succeeds(t, "", "restore", "--data-dir", data, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", filepath.Join(dir, "backup"),
+		"--cores", vacantAddress(t))
 	_, as, stop := serveReleased(t, dir, data)
 	defer stop()
 	equal(t, "the next index", succeeds(t, "", as("app", "submit", "command 11")...), "11\n")

@@ -10,9 +10,12 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
@@ -102,31 +105,41 @@ func openAuthorityOf(dir, cluster string) (*admin.Folder, error) {
 	return folder, err
 }
 
-// draftSigned drafts a log in dataDir. Unless authority is "", it then does for that folder what "tidewater found"
-// does for a running core. It opens the authority first, so that a wrong one leaves no log behind.
-// whyNot, unless nil, may give a reason to leave the signature to that command.
-func draftSigned(authority, cluster, dataDir string, draft func() error, whyNot func(*admin.Folder) (string, error)) error {
+// oldCoresFlag is for the commands that can sign a history into a data folder.
+type oldCoresFlag struct {
+	// A core's configuration says where the new history's cores will run, which proves nothing about the old ones.
+	Cores addresses `help:"The address at which each core has last run. With the authority's folder, it signs only if all are given, and stopped." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES" noconfig:""`
+}
+
+// draftSigned calls draft, which makes a log in dataDir and returns its list of cores. Unless authority is "", or old cores
+// may run, it then does for that folder what "tidewater found" does for a running core. It opens the authority first,
+// so that a wrong one leaves no log behind.
+func (f oldCoresFlag) draftSigned(
+	ctx context.Context, own *identity.Credentials, authority, dataDir string, draft func() (facts.Cores, error),
+) error {
 	if authority == "" {
-		return draft()
+		_, err := draft()
+		return err
 	}
-	folder, err := openAuthorityOf(authority, cluster)
+	folder, err := openAuthorityOf(authority, own.Cluster())
 	if err != nil {
 		return err
 	}
-	if err := draft(); err != nil {
+	list, err := draft()
+	if err != nil {
 		return err
 	}
 	if err := revocation.Copy(authority, dataDir); err != nil {
 		return err
 	}
-	if whyNot != nil {
-		reason, err := whyNot(folder)
-		if reason != "" {
-			fmt.Printf("unsigned  %s; they could go on with the old history\n%s\n", reason, foundNext)
-		}
-		if reason != "" || err != nil {
-			return err
-		}
+	local, _ := devcluster.Load(authority) // Only the folder of "tidewater dev" lists its nodes.
+	list = list.InForce(facts.Founders(own.Cluster(), own.CoreNames()...))
+	reason, err := admin.Client{Credentials: own}.WhyNotSign(ctx, folder, list, append(local.Addresses(identity.Core), f.Cores...))
+	if reason != "" {
+		fmt.Printf("unsigned  %s; they could go on with the old history\n%s\n", reason, foundNext)
+	}
+	if reason != "" || err != nil {
+		return err
 	}
 	err = store.Authorize(vfs.OS{}, dataDir, func(origin record.Origin) (record.Manifest, error) {
 		return folder.SignNext(record.Manifest{Origin: origin})

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
-	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
 	"tidewater.example/tidewater/internal/storage/restore"
@@ -30,8 +29,8 @@ type restoreCommand struct {
 	OfEpoch    uint64     `help:"Take the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
 	OfCluster  string     `help:"The id of another cluster, whose log it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
 	lossFlag
-	Authority string    `help:"The folder of the cluster's authority, if this machine has it, in place of \"tidewater found\". Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
-	Cores     addresses `help:"Every core's present address. With the authority's folder, it signs only if those cannot go on with the old history." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
+	Authority string `help:"The folder of the cluster's authority, if this machine has it, in place of \"tidewater found\". Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
+	oldCoresFlag
 	// Epoch is accepted and ignored, so that scripts written for the first release still run.
 	Epoch uint64 `hidden:""`
 }
@@ -53,16 +52,16 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	authority := cmp.Or(c.Authority, admin.FolderOf(c.Credentials))
-	var report store.Report
-	err = draftSigned(authority, id.Cluster, c.DataDir, func() error {
-		return interruptible(ctx, func() (_ store.Report, err error) {
+	err = c.draftSigned(ctx, credentials, authority, c.DataDir, func() (facts.Cores, error) {
+		var report store.Report
+		err := interruptible(ctx, func() (_ store.Report, err error) {
 			report, err = c.draft(ctx, credentials, id)
 			return report, err
 		})
-	}, func(folder *admin.Folder) (string, error) {
-		local, _ := devcluster.Load(authority) // Only the folder of "tidewater dev" lists its nodes.
-		list := report.Cores.InForce(facts.Founders(id.Cluster, credentials.CoreNames()...))
-		return admin.Client{Credentials: credentials}.WhyNotSign(ctx, folder, list, append(local.Addresses(identity.Core), c.Cores...))
+		if err != nil {
+			return facts.Cores{}, err
+		}
+		return report.Cores, nil
 	})
 	if errors.Is(err, store.ErrIdentity) {
 		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -18,41 +19,42 @@ func (f *Folder) addedCores(listed func(name string) bool) ([]string, error) {
 	return f.holders(func(c identity.Certificate) bool { return c.Role == identity.Core && c.Ticket != 0 && !listed(c.Name) })
 }
 
-// WhyNotSign says why a restore must leave its signature to Found, which can ask the old cores and tell them, or returns "".
-// A founding meets all cores of the backup's list, so it stops those unless they run elsewhere. It meets no other.
-func (c Client) WhyNotSign(ctx context.Context, folder *Folder, list facts.Cores, addresses []string) (string, error) {
-	added, err := folder.addedCores(func(name string) bool {
+// WhyNotSign says why a restore or a format must leave its signature to Found, which can ask the operator and tell the
+// old cores. It returns "" only if no core can commit: the operator has given each one's present address, and none runs there.
+//
+// The list is the backup's. Cores may have moved since, so its addresses can only show that one runs. And cores may have
+// been removed, so a single one may be a majority.
+func (c Client) WhyNotSign(ctx context.Context, folder *Folder, list facts.Cores, present []string) (string, error) {
+	cores, err := folder.addedCores(func(name string) bool {
 		_, listed := list.Find(name)
 		return listed
 	})
 	if err != nil {
 		return "", err
 	}
+	present = slices.Compact(slices.Sorted(slices.Values(present)))
 	var targets []Target
-	for _, seat := range list.Seats {
-		if seat.Role != "" {
-			targets = append(targets, Target{Role: identity.Core, Address: seat.Address})
-		}
-	}
-	listed := len(targets)
-	for _, address := range addresses {
+	for _, address := range present {
 		targets = append(targets, Target{Role: identity.Core, Address: address})
 	}
-	var running []string // or silent
-	stopped := 0
+	for _, seat := range list.Seats {
+		if seat.Role != "" {
+			cores, targets = append(cores, seat.Name), append(targets, Target{Role: identity.Core, Address: seat.Address})
+		}
+	}
+	if len(present) < len(cores) {
+		slices.Sort(cores)
+		return fmt.Sprintf("--cores does not have an address for each of %s, so cores may still run", strings.Join(cores, ", ")), nil
+	}
+	var running []string
 	for _, a := range c.askAround(ctx, targets, false) {
-		if errors.Is(a.err, syscall.ECONNREFUSED) {
-			stopped++
-		} else if a.status.GetEpoch() > 0 || a.err != nil && !errors.Is(a.err, identity.ErrUntrusted) {
+		unfounded := a.status.GetAgreement() != nil && a.status.GetEpoch() == 0
+		if !unfounded && !errors.Is(a.err, syscall.ECONNREFUSED) {
 			running = append(running, Plain(a.Address))
 		}
 	}
-	switch {
-	case len(added) > 0 && (len(running) > 0 || stopped < listed+len(added)):
-		return fmt.Sprintf("the backup lacks the cores %s, and not all cores are known to be stopped", strings.Join(added, ", ")), nil
-	case len(running) > listed/2:
-		return fmt.Sprintf("the cores at %s are a majority, and still run or do not answer", strings.Join(running, ", ")), nil
-	default:
-		return "", nil
+	if len(running) > 0 {
+		return fmt.Sprintf("the cores at %s still run, or do not answer", strings.Join(running, ", ")), nil
 	}
+	return "", nil
 }
