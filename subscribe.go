@@ -41,6 +41,7 @@ type Command struct {
 	LeaseTime time.Time
 	// Restores is how often the cluster had been restored from a backup when it ordered the command. It is
 	// the same at every receiver. Where it rises, commands and lease time that others have seen may be missing.
+	// A restore counts once the authority has signed it, even if it is then given up.
 	Restores uint64
 	// Proof is that of the position after it.
 	Proof string

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
@@ -141,9 +140,7 @@ func (f oldCoresFlag) draftSigned(
 	if reason != "" || err != nil {
 		return err
 	}
-	err = store.Authorize(vfs.OS{}, dataDir, func(origin record.Origin) (record.Manifest, error) {
-		return folder.SignNext(record.Manifest{Origin: origin})
-	})
+	err = store.Authorize(vfs.OS{}, dataDir, folder)
 	if err == nil {
 		fmt.Printf("signed    by the authority in %s; this history replaces the cluster's once its cores have met\n", authority)
 	}

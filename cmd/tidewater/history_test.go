@@ -107,6 +107,44 @@ func TestTwoRestoresOfOneBackupAreTwoHistories(t *testing.T) {
 	equal(t, "what follows the backup", string(must(first(s.ctx, t, s.credentials(), s.receiver.Address(), kept))(t).Data), "second 3")
 }
 
+func TestLaterRestoresCountAndRecallThoseThatTheyUndo(t *testing.T) {
+	s := newSite(t)
+	var kept, undone []tidewater.Position
+	for round, signs := range []bool{false, true, false} {
+		for i := range 3 {
+			s.kill(i)
+		}
+		for i, n := range s.Nodes[:3] {
+			own := devcluster.CredentialsFile(s.Dir, n.Name)
+			if !signs { // as on a core's own machine
+				text := must(os.ReadFile(own))(t)
+				own = filepath.Join(t.TempDir(), "core.pem")
+				equal(t, "the error of copying", os.WriteFile(own, text, 0o600), nil)
+			}
+			equal(t, "the error of emptying a folder", os.RemoveAll(n.DataDir), nil)
+			succeeds(t, "", "restore", "--from", s.backup, "--data-dir", n.DataDir, "--credentials", own)
+			s.launch(t, i)
+		}
+		succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+		own := fmt.Sprint("after restore ", round+1)
+		s.submit(own)
+		after := s.positionAfter(3, own)
+		for _, n := range s.Nodes {
+			equal(t, "the count", must(first(s.ctx, t, s.credentials(), n.Address(), tidewater.From(3)))(t).Restores, uint64(round+1))
+			for _, at := range undone {
+				_, err := first(s.ctx, t, s.credentials(), n.Address(), at)
+				if undo, is := errors.AsType[*tidewater.EpochError](err); !is || undo.FirstIndex != 3 {
+					t.Fatalf("at %+v, %s gave the error %v", at, n.Name, err)
+				}
+			}
+		}
+		for _, at := range kept {
+			s.expectNext(at, own)
+		}
+		kept, undone = append(kept, tidewater.Position{Index: 3, Epoch: after.Epoch}), append(undone, after)
+	}
+}
+
 func TestFormattingAgainBeginsAnotherHistory(t *testing.T) {
 	s := newSite(t)
 	undone := s.positionAfter(2, "a2")

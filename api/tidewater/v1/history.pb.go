@@ -70,7 +70,9 @@ type GetHistoryResponse struct {
 	// A later history has replaced this core's.
 	Ended bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	// As in its status.
-	WaitingFor    string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// Which history its log holds, or is drafted for. A core of v0.4.0 does not say.
+	Charter       []byte `protobuf:"bytes,7,opt,name=charter,proto3" json:"charter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,10 +149,19 @@ func (x *GetHistoryResponse) GetWaitingFor() string {
 	return ""
 }
 
+func (x *GetHistoryResponse) GetCharter() []byte {
+	if x != nil {
+		return x.Charter
+	}
+	return nil
+}
+
 type AuthorizeHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In PEM. A core ignores one for another log than it has.
-	Manifest      []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The draft that it was signed for, if the authority has added what it knows of the restores since the backup.
+	Charter       []byte `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +199,13 @@ func (*AuthorizeHistoryRequest) Descriptor() ([]byte, []int) {
 func (x *AuthorizeHistoryRequest) GetManifest() []byte {
 	if x != nil {
 		return x.Manifest
+	}
+	return nil
+}
+
+func (x *AuthorizeHistoryRequest) GetCharter() []byte {
+	if x != nil {
+		return x.Charter
 	}
 	return nil
 }
@@ -233,7 +251,7 @@ var File_tidewater_v1_history_proto protoreflect.FileDescriptor
 const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\x13\n" +
-	"\x11GetHistoryRequest\"\xbc\x01\n" +
+	"\x11GetHistoryRequest\"\xd6\x01\n" +
 	"\x12GetHistoryResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12'\n" +
@@ -241,9 +259,11 @@ const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x01(\fR\ahistory\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
-	"waitingFor\"5\n" +
+	"waitingFor\x12\x18\n" +
+	"\acharter\x18\a \x01(\fR\acharter\"O\n" +
 	"\x17AuthorizeHistoryRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x18\n" +
+	"\acharter\x18\x02 \x01(\fR\acharter\"\x1a\n" +
 	"\x18AuthorizeHistoryResponse2\xc9\x01\n" +
 	"\x0eHistoryService\x12T\n" +
 	"\n" +

@@ -67,7 +67,7 @@ func (n *Node) Strangers() Set {
 		case own.Stage == record.Blank || theirs.Stage == record.Blank:
 			return false
 		case own.Stage == record.Drafted && theirs.Stage == record.Drafted:
-			return !draftedAlike(own, theirs)
+			return !own.DraftedLike(theirs)
 		case own.Stage == record.Founded && theirs.Stage == record.Founded:
 			return own.Epoch != theirs.Epoch
 		case own.Stage < theirs.Stage:
@@ -89,9 +89,6 @@ func (n *Node) heardWhere(keep func(record.Core, record.Charter) bool) Set {
 func (n *Node) inStage(stage record.Stage) Set {
 	return n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Stage == stage })
 }
-
-// draftedAlike reports whether two drafts were both formatted, or made from equal backups.
-func draftedAlike(a, b record.Charter) bool { return a.Epoch == b.Epoch && a.Opener == b.Opener }
 
 // mayJoin reports whether a core's log, which has the charter own, is among another's founders.
 func mayJoin(c record.Core, own, other record.Charter) bool {
@@ -199,7 +196,7 @@ func (n *Node) joinLate() bool {
 	charter, ok := n.foundedByOthers()
 	draft := charter
 	draft.Epoch.Number, draft.Opener.LastClient = 0, own.Opener.LastClient
-	if !ok || charter.Founders[n.view.Self] != 0 || !draftedAlike(own, draft) {
+	if !ok || charter.Founders[n.view.Self] != 0 || !own.DraftedLike(draft) {
 		return false
 	}
 	if n.disk.whole {
@@ -261,9 +258,7 @@ func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
 	if n.medianClock() != 0 { // else it has yet to read most clocks
 		clock = n.agreedTime()
 	}
-	charter := n.founding.charter
-	lead := max(uint64(charter.Opener.LastClient), charter.Epoch.Number) - charter.Epoch.Number
-	return stream.ClientID(lead + stream.DrawEpoch(clock.UTC(), n.founding.draw))
+	return n.founding.charter.ClientLead() + stream.ClientID(stream.DrawEpoch(clock.UTC(), n.founding.draw))
 }
 
 // setCharter stores a charter. A pledge is told only once it is on disk, while a

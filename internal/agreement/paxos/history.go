@@ -22,19 +22,26 @@ import (
 )
 
 // Authorize gives a draft a manifest, if that is for its origin, and above the one that it has.
-func (n *Node) Authorize(m record.Manifest) {
-	charter := &n.founding.charter
+func (n *Node) Authorize(m record.Manifest) { n.AuthorizeAs(m, n.founding.charter) }
+
+// AuthorizeAs is Authorize for a manifest that was signed for an amended draft. This one takes the amendments with it.
+func (n *Node) AuthorizeAs(m record.Manifest, amended record.Charter) {
+	charter := n.founding.charter.AmendedAs(amended)
 	higher := cmp.Or(cmp.Compare(m.Rank, charter.Manifest.Rank), cmp.Compare(m.ID, charter.Manifest.ID)) > 0
 	if charter.Stage == record.Drafted && higher && m.Origin == charter.Origin() {
-		charter.Manifest, n.gossip.due = m, true
+		charter.Manifest = m
+		n.founding.charter, n.gossip.due = charter, true
 		n.enterGeneration()
 	}
 }
 
+// Charter returns this core's, which may not be on disk yet.
+func (n *Node) Charter() record.Charter { return n.founding.charter }
+
 // shareManifest takes another draft's, unless this one has none but that of its credentials.
 func (n *Node) shareManifest(theirs record.Charter) {
 	if theirs.Stage == record.Drafted && n.founding.charter.Manifest.Rank > record.FirstRank {
-		n.Authorize(theirs.Manifest)
+		n.AuthorizeAs(theirs.Manifest, theirs)
 	}
 }
 

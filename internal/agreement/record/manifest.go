@@ -51,6 +51,12 @@ func OriginOf(epoch stream.Epoch, opener stream.Header) Origin {
 	}
 }
 
+// SamePlace reports whether two origins are equal, but perhaps for the hash, which changes with an amendment.
+func (o Origin) SamePlace(other Origin) bool {
+	o.Hash = other.Hash
+	return o == other
+}
+
 // Addresses returns those of the hints.
 func (m Manifest) Addresses() (addresses []string) {
 	for _, hint := range m.Cores {

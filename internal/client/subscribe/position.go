@@ -93,7 +93,7 @@ func (p Position) predates(epoch stream.Epoch, branch stream.Branch) bool {
 	}
 	first := epoch.Number
 	for number := range epoch.Sharing(p.Index) {
-		first = number
+		first = min(first, number)
 	}
 	return p.Epoch >= first && p.Index < oldest.FirstIndex && p.Epoch < oldest.Parent
 }

@@ -169,10 +169,13 @@ func TestAChangedProofNeverSaysToUndo(t *testing.T) {
 	}
 }
 
-func TestASecondRestoreOfABackupUndoesNothingOfThatBackup(t *testing.T) {
-	backup := stream.Epoch{Number: 20, FirstIndex: 1}
-	first, second := backup.Restored(3), backup.Restored(3)
-	first.Number, second.Number = 70, 80
-	_, err := subscribe.Position{Index: 3, Epoch: first.Number}.Admits(second, stream.Branch{})
+func TestARestoreUndoesNothingOfItsBackupForAReaderOfALaterBlackout(t *testing.T) {
+	const blackout = 70
+	restored := stream.Epoch{Number: 20, FirstIndex: 1}.Restored(3)
+	restored.Number = 80
+	_, err := subscribe.Position{Index: 5, Epoch: blackout}.Admits(restored, stream.Branch{})
+	if undo, is := errors.AsType[*subscribe.EpochError](err); is && undo.FirstIndex == 3 {
+		err = nil
+	}
 	knownbug.Always(t, "A reader whose epoch the cluster does not recall is told to undo everything", err)
 }

@@ -69,6 +69,9 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 	renewals, _ := folder.Renewals() // A folder that was rebuilt may have no credentials.
 	for f.start = time.Now(); ; {
 		f.ask(ctx)
+		if err := f.noteCharters(); err != nil {
+			return Founded{}, err
+		}
 		f.renew(ctx, renewals)
 		waiting := f.waiting()
 		if f.founded() {
@@ -96,7 +99,7 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 // pledged under an earlier run's manifest just before they got this one's.
 func (f *founder) founded() bool {
 	counting := f.client.Credentials.History().Manifest
-	underEarlier := counting.Origin == f.manifest.Origin && len(f.serving()) > 0 && len(f.waiting()) == 0
+	underEarlier := counting.Origin.SamePlace(f.manifest.Origin) && len(f.serving()) > 0 && len(f.waiting()) == 0
 	return f.firstRank > 0 && (counting.Rank >= f.firstRank || underEarlier)
 }
 
@@ -149,8 +152,30 @@ func (a historyAnswer) wanted() record.Manifest {
 	return record.ReadManifest(codec.NewReader(a.GetWantedManifest()))
 }
 
+// charter is zero for a core of v0.4.0.
+func (a historyAnswer) charter() record.Charter {
+	return record.ReadFounding(codec.NewReader(a.GetCharter()))
+}
+
+// noteCharters lets a later restore recall the histories that it undoes.
+func (f *founder) noteCharters() error {
+	return f.folder.updatePast(func(past *record.Past) {
+		for _, a := range f.answers {
+			past.Note(a.charter())
+		}
+	})
+}
+
 func (f *founder) waiting() []historyAnswer {
 	return slices.DeleteFunc(slices.Clone(f.answers), func(a historyAnswer) bool { return a.GetWantedManifest() == nil })
+}
+
+// isFounded reports whether a draft has only yet to hear that its history is founded.
+func (f *founder) isFounded(draft record.Charter) bool {
+	return slices.ContainsFunc(f.answers, func(a historyAnswer) bool {
+		theirs := a.charter()
+		return theirs.Stage == record.Founded && theirs.HasFounders(draft)
+	})
 }
 
 func (f *founder) serving() (names []string) {
@@ -227,18 +252,22 @@ func (f *founder) checkAnyServes() error {
 
 // authorize hands the waiting cores a manifest. It signs another whenever a core has turned up at a new address.
 // While it is early, it would rather wait for silent cores than ask about them.
-func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early bool) (err error) {
-	wanted := waiting[0].wanted()
+func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early bool) error {
+	wanted, draft := waiting[0].wanted(), waiting[0].charter()
 	var addresses []string
 	for _, a := range waiting {
 		theirs := a.wanted()
-		if theirs.Origin != wanted.Origin {
+		draft = draft.WithFounders(a.charter())
+		if theirs.Origin != wanted.Origin && a.charter().AmendedAs(draft).Origin() != wanted.Origin {
 			return fmt.Errorf("%s and %s were not restored from the same backup: their logs go on at index %d of epoch %d, and at %d of %d",
 				Plain(waiting[0].GetName()), Plain(a.GetName()), wanted.Origin.FirstIndex, wanted.Origin.Parent, theirs.Origin.FirstIndex, theirs.Origin.Parent)
 		}
 		wanted.Rank, addresses = max(wanted.Rank, theirs.Rank), append(addresses, a.at)
 	}
-	if f.manifest.Origin == wanted.Origin {
+	if draft.Stage == record.Drafted && f.isFounded(draft) {
+		return nil
+	}
+	if f.firstRank > 0 && f.manifest.Origin.SamePlace(wanted.Origin) {
 		wanted.Cores, wanted.Moved = f.manifest.Cores, f.manifest.Moved
 	}
 	for _, a := range waiting {
@@ -268,6 +297,19 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 		}
 		f.start = time.Now()
 	}
+	return f.hand(ctx, addresses, wanted, draft)
+}
+
+// hand gives the cores at some addresses the revocations, and then a manifest. It signs one unless the last is as wanted.
+func (f *founder) hand(ctx context.Context, addresses []string, wanted record.Manifest, draft record.Charter) (err error) {
+	request := &v1.AuthorizeHistoryRequest{}
+	if draft.Amendable() {
+		draft, err = f.folder.Amend(draft)
+		if err != nil {
+			return err
+		}
+		wanted.Origin, request.Charter = draft.Origin(), draft.AppendFounding(nil)
+	}
 	if wanted.Origin != f.manifest.Origin || wanted.Cores != f.manifest.Cores || wanted.Moved != f.manifest.Moved {
 		f.manifest, err = f.folder.SignNext(wanted)
 		if err != nil {
@@ -275,6 +317,7 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 		}
 		f.firstRank = cmp.Or(f.firstRank, f.manifest.Rank)
 	}
+	request.Manifest = identity.ManifestPEM(f.manifest)
 	var informed []string
 	for _, o := range f.client.Revoke(ctx, addresses, f.revocations) {
 		if o.Err == nil {
@@ -282,7 +325,7 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 		}
 	}
 	f.callHistory(ctx, informed, func(ctx context.Context, core tidewaterv1connect.HistoryServiceClient) error { // The next round shows how it went.
-		_, err := core.AuthorizeHistory(ctx, connect.NewRequest(&v1.AuthorizeHistoryRequest{Manifest: identity.ManifestPEM(f.manifest)}))
+		_, err := core.AuthorizeHistory(ctx, connect.NewRequest(request))
 		return err
 	})
 	return nil

@@ -49,7 +49,7 @@ func (c *cluster) draftFrom(backup faultfs.Snapshot, i int) {
 // sign gives such a log a manifest.
 func (c *cluster) sign(i int) {
 	c.t.Helper()
-	c.must(store.Authorize(c.disks[i], dataDir, c.authority.SignNext))
+	c.must(store.Authorize(c.disks[i], dataDir, c.authority))
 }
 
 // backUp returns the first core's folder, once that holds all that was committed.

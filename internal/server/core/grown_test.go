@@ -94,7 +94,7 @@ func (g grown) restored(disk *faultfs.Memory, id store.Identity) error {
 	if _, err := restoretest.Restore(disk, "/backup", dataDir, id); err != nil {
 		return err
 	}
-	return store.Authorize(disk, dataDir, g.authority.SignNext)
+	return store.Authorize(disk, dataDir, g.authority)
 }
 
 func emptied(*faultfs.Memory, store.Identity) error { return nil }

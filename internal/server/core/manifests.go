@@ -12,6 +12,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
@@ -57,7 +58,7 @@ func (c historyService) GetHistory(context.Context, *connect.Request[v1.GetHisto
 	defer c.mu.Unlock()
 	answer := &v1.GetHistoryResponse{
 		Name: c.node.Name(), Address: c.node.Address(), History: identity.HistoryPEM(c.node.Credentials().History()),
-		Ended: c.machine.Ended(), WaitingFor: waitingFor,
+		Ended: c.machine.Ended(), WaitingFor: waitingFor, Charter: c.machine.Charter().AppendFounding(nil),
 	}
 	if c.machine.Founding().Stage == record.Drafted {
 		wanted := c.machine.WantedManifest()
@@ -76,6 +77,10 @@ func (c historyService) AuthorizeHistory(_ context.Context, r *connect.Request[v
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machine.Authorize(manifest)
+	draft := c.machine.Charter()
+	if amended := r.Msg.GetCharter(); len(amended) > 0 {
+		draft = record.ReadFounding(codec.NewReader(amended)) // The manifest fits none that is malformed.
+	}
+	c.machine.AuthorizeAs(manifest, draft)
 	return connect.NewResponse(&v1.AuthorizeHistoryResponse{}), nil
 }

@@ -7,8 +7,16 @@ import (
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-// Authorize gives a formatted or restored log, which is not in use, the manifest that sign returns for its origin.
-func Authorize(fs vfs.FS, dir string, sign func(record.Origin) (record.Manifest, error)) error {
+// Authority signs for drafts.
+type Authority interface {
+	// Amend returns a draft as it is to be signed.
+	Amend(record.Charter) (record.Charter, error)
+	// SignNext signs a manifest with a higher rank than all before.
+	SignNext(record.Manifest) (record.Manifest, error)
+}
+
+// Authorize gives a formatted or restored log, which is not in use, the authority's amendments and manifest.
+func Authorize(fs vfs.FS, dir string, authority Authority) error {
 	l, err := lockLog(fs, dir, false)
 	if err != nil {
 		return err
@@ -20,7 +28,11 @@ func Authorize(fs vfs.FS, dir string, sign func(record.Origin) (record.Manifest,
 	if m.charter.Stage != record.Drafted {
 		return l.finish(errors.New("the log was not just formatted or restored"))
 	}
-	m.charter.Manifest, err = sign(m.charter.Origin())
+	m.charter, err = authority.Amend(m.charter)
+	if err != nil {
+		return l.finish(err)
+	}
+	m.charter.Manifest, err = authority.SignNext(record.Manifest{Origin: m.charter.Origin()})
 	if err != nil {
 		return l.finish(err)
 	}

@@ -15,7 +15,8 @@ import (
 // Cluster issues credentials, and fails its test on any error.
 type Cluster struct {
 	*identity.Authority
-	t testing.TB
+	t    testing.TB
+	past record.Past
 	// signed counts the calls of SignNext.
 	signed atomic.Uint64
 }
@@ -62,9 +63,15 @@ func (c *Cluster) File(role identity.Role, name string) string {
 	return must(c.t, path, vfs.WriteFile(path, c.PEM(role, name)))
 }
 
-// SignNext returns a manifest for an origin, with a higher rank than all before.
-func (c *Cluster) SignNext(origin record.Origin) (record.Manifest, error) {
-	return c.SignManifest(record.Manifest{Rank: record.FirstRank + c.signed.Add(1), Origin: origin})
+// SignNext signs a manifest with a higher rank than all before.
+func (c *Cluster) SignNext(m record.Manifest) (record.Manifest, error) {
+	m.Rank = record.FirstRank + c.signed.Add(1)
+	return c.SignManifest(m)
+}
+
+// Amend returns a draft as it is to be signed. Only one goroutine at a time may call it.
+func (c *Cluster) Amend(draft record.Charter) (record.Charter, error) {
+	return c.past.Amend(draft), nil
 }
 
 func must[T any](t testing.TB, v T, err error) T {
