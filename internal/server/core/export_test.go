@@ -21,7 +21,7 @@ func (c *Core) BeginLeaving() {
 func (c *Core) Seats() facts.Cores { return c.seats.Load().Cores }
 
 // ScrubSnapshots reads the snapshots, so that the core knows which are damaged.
-func (c *Core) ScrubSnapshots() { c.keeper.Scrub(func() error { return nil }) }
+func (c *Core) ScrubSnapshots() { _ = c.keeper.Scrub(func() error { return nil }) }
 
 // Unrecorded returns the places of the spares that the log lacks.
 func (c *Core) Unrecorded() []record.Core { return c.seats.Load().Unrecorded }

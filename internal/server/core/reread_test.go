@@ -65,6 +65,27 @@ func testDamageThatNobodyHasReadIsMendedBeforeTheLastGoodCopyLeaves(t *testing.T
 	c.wantSnapshot(c.addresses[0], 4, state)
 }
 
+func TestARemovalWaitsForSnapshotsThatCouldNotBeReread(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, state := damageUnread(t, 0)
+		worn := []*faultfs.Worn{{FS: c.disks[0]}, {FS: c.disks[1]}}
+		for i, disk := range worn {
+			c.restartOn(i, disk)
+			c.awaitReady(i)
+		}
+		for i, disk := range worn {
+			disk.FailReads(".snapshot", syscall.ESTALE)
+			time.AfterFunc(3*vfs.FaultPatience, func() { disk.FailReads("", nil) })
+			c.spoilSnapshot(i, 4, 1)
+		}
+		c.removeLast()
+		for _, disk := range worn {
+			disk.FailReads("", nil)
+		}
+		c.wantSnapshot(c.addresses[0], 4, state)
+	})
+}
+
 func TestUnreadDamageOnEveryCoreHoldsUpNoRemoval(t *testing.T) {
 	virtual.Test(t, testUnreadDamageOnEveryCoreHoldsUpNoRemoval)
 }

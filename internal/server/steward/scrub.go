@@ -48,9 +48,17 @@ func (s *Steward) scrubAt(ctx context.Context, pace *scrubPace) error {
 // scrubSnapshots does for the snapshots what scrubLog does for the blocks.
 func (s *Steward) scrubSnapshots(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = s.Tasks.Sleep(ctx, scrubEvery) {
-		pace := newScrubPace(s.Tasks)
-		s.Keeper.Scrub(func() error { return pace.rest(ctx) })
+		_ = s.scrubSnapshotsAt(ctx, newScrubPace(s.Tasks)) // It is logged.
 	}
+}
+
+// scrubSnapshotsAt logs the error that it returns.
+func (s *Steward) scrubSnapshotsAt(ctx context.Context, pace *scrubPace) error {
+	err := s.Keeper.Scrub(func() error { return pace.rest(ctx) })
+	if err != nil && ctx.Err() == nil {
+		s.Logger.Error("could not check a snapshot", "error", err)
+	}
+	return err
 }
 
 // Scrub reads all that the core stores, once, for somebody who waits. It logs the errors that it returns.
@@ -58,8 +66,7 @@ func (s *Steward) Scrub(ctx context.Context) error {
 	_, filesErr := s.checkFiles(false)
 	pace := newScrubPace(s.Tasks)
 	pace.awaited = true
-	s.Keeper.Scrub(func() error { return pace.rest(ctx) })
-	return errors.Join(filesErr, s.scrubAt(ctx, pace))
+	return errors.Join(filesErr, s.scrubSnapshotsAt(ctx, pace), s.scrubAt(ctx, pace))
 }
 
 // scrubPace keeps a pass to its share of the disk's time.

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/storage/store"
 )
 
-// ErrUnread says that a pass could not find out whether a block is good.
+// ErrUnread says that a pass could not find out whether a block or a snapshot is good.
 var ErrUnread = errors.New("not checked")
 
 // Scrub is one pass over all that a log stores. It reads from the disk itself, past every cache.

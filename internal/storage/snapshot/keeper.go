@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/storage/repair"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
@@ -347,11 +349,16 @@ func (k *Keeper) noteDamage(s stream.Snapshot, err error) {
 	}
 }
 
-// Scrub checks the snapshots. After each chunk it calls rest, whose error ends it.
-func (k *Keeper) Scrub(rest func() error) {
+// Scrub checks the snapshots, and fails if it has learned nothing about one. After each chunk it calls rest, whose error ends it.
+func (k *Keeper) Scrub(rest func() error) (unread error) {
 	for _, s := range k.state().Snapshots() {
-		k.noteDamage(s.Snapshot, k.Log.CheckSnapshot(s.Snapshot, rest))
+		err := k.Log.CheckSnapshot(s.Snapshot, rest)
+		k.noteDamage(s.Snapshot, err)
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			unread = fmt.Errorf("the snapshot at index %d is %w: %w", s.Index, repair.ErrUnread, err)
+		}
 	}
+	return unread
 }
 
 // readers returns a snapshot as readers know it.
