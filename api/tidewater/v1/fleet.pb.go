@@ -70,9 +70,11 @@ type FleetResponse struct {
 	// What all cores have seen, as far as this one has copied it.
 	Hour *Hour `protobuf:"bytes,21,opt,name=hour,proto3" json:"hour,omitempty"`
 	// The core's clock, in milliseconds of Unix time.
-	NowMs         int64 `protobuf:"varint,22,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NowMs int64 `protobuf:"varint,22,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	// The subscriptions that are expected at cores, as CORE/NAME with the core's name in lower case.
+	CoreSubscriptions []string `protobuf:"bytes,23,rep,name=core_subscriptions,json=coreSubscriptions,proto3" json:"core_subscriptions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FleetResponse) Reset() {
@@ -152,6 +154,13 @@ func (x *FleetResponse) GetNowMs() int64 {
 		return x.NowMs
 	}
 	return 0
+}
+
+func (x *FleetResponse) GetCoreSubscriptions() []string {
+	if x != nil {
+		return x.CoreSubscriptions
+	}
+	return nil
 }
 
 // Hour is the record of the fleet's last hour. Its times are by the cores' clocks.
@@ -1497,7 +1506,7 @@ var File_tidewater_v1_fleet_proto protoreflect.FileDescriptor
 const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x18tidewater/v1/fleet.proto\x12\ftidewater.v1\x1a\x19tidewater/v1/status.proto\"\x0e\n" +
-	"\fFleetRequest\"\xb2\x03\n" +
+	"\fFleetRequest\"\xe1\x03\n" +
 	"\rFleetResponse\x121\n" +
 	"\x06roster\x18\x01 \x03(\v2\x19.tidewater.v1.RosterEntryR\x06roster\x124\n" +
 	"\tsightings\x18\x02 \x03(\v2\x16.tidewater.v1.SightingR\tsightings\x121\n" +
@@ -1505,7 +1514,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x14missing_core_seconds\x18\x04 \x03(\v23.tidewater.v1.FleetResponse.MissingCoreSecondsEntryR\x12missingCoreSeconds\x12\x18\n" +
 	"\aexpired\x18\x14 \x03(\tR\aexpired\x12&\n" +
 	"\x04hour\x18\x15 \x01(\v2\x12.tidewater.v1.HourR\x04hour\x12\x15\n" +
-	"\x06now_ms\x18\x16 \x01(\x03R\x05nowMs\x1aE\n" +
+	"\x06now_ms\x18\x16 \x01(\x03R\x05nowMs\x12-\n" +
+	"\x12core_subscriptions\x18\x17 \x03(\tR\x11coreSubscriptions\x1aE\n" +
 	"\x17MissingCoreSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x93\x01\n" +

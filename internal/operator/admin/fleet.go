@@ -86,6 +86,7 @@ func (r *Report) addFleet(answers []answer) {
 		return
 	}
 	picture := fleet.Merge(views)
+	r.subscriptions = picture.Subscriptions
 	r.Nodes = slices.DeleteFunc(r.Nodes, func(n Node) bool { return n.State == health.Down && picture.Retired[identity.FoldName(n.Name)] })
 	for i, n := range r.Nodes {
 		if age, missing := picture.MissingCores[identity.FoldName(n.Name)]; missing && n.State == health.Down {

@@ -40,6 +40,9 @@ type Report struct {
 	Fleet *Fleet `json:"fleet,omitempty"`
 	// Nodes has the cores first, in their order, and then the receivers, the worst first.
 	Nodes []Node `json:"nodes"`
+
+	// subscriptions is as in fleet.Picture, if Fleet is set.
+	subscriptions map[string][]string
 }
 
 // Node is one node's part of a Report.

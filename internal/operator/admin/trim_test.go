@@ -26,3 +26,34 @@ func TestATrimNamesTheSubscriptionsOfASilentReceiver(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
+	report := func(next uint64, age float64, short bool) []*v1.Sighting {
+		status := &v1.NodeStatus{Name: "r1", LastIndex: 99, Progress: []*v1.Progress{{Name: "billing", NextIndex: next, Short: short}}}
+		return []*v1.Sighting{{Status: status, AgeSeconds: age, Live: age == 0}}
+	}
+	for name, c := range map[string]struct {
+		sightings []*v1.Sighting
+		atCores   []string
+		holds     string
+	}{
+		"a last report":                  {sightings: report(100, 60, false)},
+		"an older one, before the trim":  {sightings: report(2, 600, false), holds: "r1/billing"},
+		"an older one, before a rebuild": {sightings: report(100, 600, false), holds: "r1/billing"},
+		"one that passes for the last":   {sightings: report(2, 61, false), holds: "r1/billing"},
+		"a dead worker beside another":   {sightings: report(100, 0, true), holds: "r1/billing"},
+		"a core that is down":            {sightings: report(100, 0, false), atCores: []string{"c2/maps"}, holds: "c2/maps"},
+	} {
+		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}
+		core := &v1.NodeStatus{Name: "c1", OldestIndex: 10, LastIndex: 99, Agreement: &v1.Agreement{}, SnapshotLines: []*v1.SnapshotLine{snapshot}}
+		roster := []*v1.RosterEntry{{Receiver: "r1", Generation: 1, AgeSeconds: new(60.0)}, {Receiver: "r1", Subscription: "billing", Generation: 1}}
+		r := Report{Voting: 1, LastIndex: 99, Nodes: []Node{{Name: "c1", Role: identity.Core, Detail: Detail{core}}}}
+		r.addFleet([]answer{{view: &v1.FleetResponse{Sightings: c.sightings, Roster: roster, CoreSubscriptions: c.atCores}}})
+		if warning := r.TrimWarning(100, false); !strings.Contains(warning, c.holds) || (warning == "") != (c.holds == "") {
+			t.Errorf("%s: a trim asks %q", name, warning)
+		}
+		if first, whom := r.FirstNeeded(r.subscriptions, 10); (first == 10 && whom == c.holds) == (first == 100 && c.holds == "") {
+			t.Errorf("%s: a retention stops at %d for %s", name, first, whom)
+		}
+	}
+}

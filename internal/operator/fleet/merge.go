@@ -17,6 +17,8 @@ type Picture struct {
 	Now time.Time
 	// Receivers has those that are expected or run, by folded name.
 	Receivers map[string]Receiver
+	// Subscriptions has the named ones that are expected, in order, by the folded name of their receiver or core.
+	Subscriptions map[string][]string
 	// Retired has the folded names of those that are retired, and do not run.
 	Retired map[string]bool
 	// MissingCores has, by folded name, the seconds since any core had word from one that it misses.
@@ -35,8 +37,14 @@ type Receiver struct {
 	Last *v1.Sighting
 	// AgeSeconds is the age of the newest report, which the roster remembers too. It is nil if none is on record.
 	AgeSeconds *float64
-	// Subscriptions are the named ones that the roster expects there, in order.
-	Subscriptions []string
+}
+
+// LastWord returns the status in the last report that the receiver sent, or nil if the core that had it has lost it or did not answer.
+func (r Receiver) LastWord() *v1.NodeStatus {
+	if r.Last == nil || r.Last.GetAgeSeconds() > *r.AgeSeconds+pollEvery.Seconds() {
+		return nil
+	}
+	return r.Last.GetStatus()
 }
 
 // Merge puts the cores' answers together. There must be one.
@@ -58,6 +66,9 @@ func Merge(answers []*v1.FleetResponse) Picture {
 				subscriptions[key] = max(subscriptions[key], facts.Generation(e.GetGeneration()))
 			}
 		}
+		for _, key := range answer.GetCoreSubscriptions() {
+			subscriptions[key] = 1
+		}
 		for core, age := range answer.GetMissingCoreSeconds() {
 			keepLeast(p.MissingCores, core, age)
 		}
@@ -67,15 +78,14 @@ func Merge(answers []*v1.FleetResponse) Picture {
 			keepLeast(ages, name, s.GetAgeSeconds())
 		}
 	}
-	expected := map[string][]string{}
+	p.Subscriptions = map[string][]string{}
 	for _, key := range slices.Sorted(maps.Keys(subscriptions)) {
 		if e := entryOf(key, subscriptions[key]); subscriptions[key].Expected() {
-			expected[e.GetReceiver()] = append(expected[e.GetReceiver()], e.GetSubscription())
+			p.Subscriptions[e.GetReceiver()] = append(p.Subscriptions[e.GetReceiver()], e.GetSubscription())
 		}
 	}
 	for name, generation := range all {
 		r := receiverOf(sightings[name])
-		r.Subscriptions = expected[name]
 		if age, heard := ages[name]; heard {
 			r.AgeSeconds = &age
 			// A shorter silence may be no more than a turn to another core.
@@ -87,6 +97,7 @@ func Merge(answers []*v1.FleetResponse) Picture {
 			p.Receivers[name] = r
 		} else {
 			p.Retired[name] = true
+			delete(p.Subscriptions, name)
 		}
 	}
 	hour.forget(p.Now)

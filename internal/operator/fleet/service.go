@@ -32,11 +32,12 @@ func (v *View) mount() {
 
 // Fleet returns all that the core knows of the receivers.
 func (v *View) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*connect.Response[v1.FleetResponse], error) {
-	roster, hour := v.roster(), v.hour.all()
+	state, _ := v.config.Facts()
+	roster, hour := state.Roster, v.hour.all()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	answer := &v1.FleetResponse{
-		Roster: v.entries(roster), MissingCoreSeconds: map[string]float64{},
+		Roster: v.entries(roster), CoreSubscriptions: coreSubscriptions(v.awaited(state)), MissingCoreSeconds: map[string]float64{},
 		History: []*v1.LagSample{v.openSample(roster)}, Hour: hour, NowMs: time.Now().UnixMilli(),
 	}
 	for _, sample := range hour.GetSamples() {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"strings"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -21,4 +22,18 @@ func Subscriptions(roster facts.Roster, cores facts.Cores) map[string][]string {
 		}
 	}
 	return expected
+}
+
+// coreSubscriptions takes what View.awaited returns.
+func coreSubscriptions(roster facts.Roster) (keys []string) {
+	for key, m := range roster {
+		core, atCore := strings.CutPrefix(key, corePrefix)
+		for name, g := range m.Subscriptions {
+			if atCore && g.Expected() {
+				keys = append(keys, core+"/"+name)
+			}
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }

@@ -1,0 +1,108 @@
+package admin
+
+// A subscription needs every command, unless its node's latest word shows that all its workers have passed it.
+// A retention and the question before a trim both go by that.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/health"
+)
+
+// need is the place of an expected subscription.
+type need struct {
+	whose string
+	// next is the first index that it has not applied, or 0 if that is not known.
+	next uint64
+	// current says that its node has just told that.
+	current bool
+	why     string
+}
+
+// needs takes subscriptions by their node's folded name.
+func (r Report) needs(expected map[string][]string) (all []need) {
+	nodes := map[string]Node{}
+	for _, n := range r.Nodes {
+		nodes[identity.FoldName(n.Name)] = n
+	}
+	for _, name := range slices.Sorted(maps.Keys(expected)) {
+		n, found := nodes[name]
+		if !found {
+			n = Node{Name: name, Role: "node", State: health.Silent}
+		}
+		for _, subscription := range slices.Sorted(slices.Values(expected[name])) {
+			all = append(all, n.needOf(subscription))
+		}
+	}
+	return all
+}
+
+func (n Node) needOf(subscription string) need {
+	d := need{whose: Plain(n.Name + "/" + subscription), current: n.Detail.NodeStatus != nil, why: "its place is not known"}
+	for _, p := range cmp.Or(n.Detail.NodeStatus, n.known.LastWord()).GetProgress() {
+		if p.GetName() == subscription && !p.GetGuest() {
+			d.next, d.why = placeOf(p)
+		}
+	}
+	if !d.current || n.State == health.Duplicate {
+		d.why = fmt.Sprintf("its %s is %s", n.Role, n.State)
+	}
+	if n.State == health.Duplicate { // The status is that of one process.
+		d.next = 0
+	}
+	return d
+}
+
+func placeOf(p *v1.Progress) (next uint64, text string) {
+	if p.GetShort() {
+		return 0, "a worker is missing"
+	}
+	next = cmp.Or(p.GetUndoneFrom(), p.GetNextIndex())
+	return next, fmt.Sprint("at index ", next)
+}
+
+// behind names the subscriptions that have not reached an index, and the receivers that were last heard short of it.
+func (r Report) behind(index uint64) (names []string) {
+	for _, n := range r.Nodes {
+		if n.Role == identity.Receiver && n.Detail.NodeStatus == nil && !n.NeverHeard && n.LastIndex+1 < index {
+			names = append(names, fmt.Sprintf("%s (%s)", Plain(n.Name), n.State))
+		}
+		for _, p := range n.Detail.GetProgress() {
+			expected := !p.GetGuest() && slices.Contains(r.subscriptions[identity.FoldName(n.Name)], p.GetName())
+			if next, why := placeOf(p); next < index && !expected {
+				names = append(names, fmt.Sprintf("%s (%s)", Plain(strings.TrimSuffix(n.Name+"/"+p.GetName(), "/")), why))
+			}
+		}
+	}
+	for _, d := range r.needs(r.subscriptions) {
+		if d.next < index {
+			names = append(names, fmt.Sprintf("%s (%s)", d.whose, d.why))
+		}
+	}
+	return names
+}
+
+// FirstNeeded returns the first index that any of the expected subscriptions may need, and names some that do.
+// Those are as fleet.Subscriptions returns them. One that is now before the oldest index can no longer be helped.
+func (r Report) FirstNeeded(expected map[string][]string, oldest uint64) (first uint64, whom string) {
+	first = math.MaxUint64
+	var names []string
+	for _, d := range r.needs(expected) {
+		next := max(d.next, oldest)
+		if stranded := d.current && d.next > 0 && d.next < oldest; stranded || next > first {
+			continue
+		}
+		if next < first {
+			first, names = next, nil
+		}
+		names = append(names, d.whose)
+	}
+	return first, someOf(names)
+}
