@@ -108,6 +108,8 @@ type Core struct {
 	tracer      tracer
 	// diskRoomy is for the writer. It says that the disk was last found not to be low.
 	diskRoomy atomic.Bool
+	// diskFull says that the writer waits for room.
+	diskFull atomic.Bool
 
 	// mu guards machine, its policy, standing and reads. It is never held across a wait.
 	mu       sync.Mutex

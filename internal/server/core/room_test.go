@@ -53,3 +53,26 @@ func TestADiskThatHangsCountsAsNoRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestACoreOnAFullDiskSaysSoAfterABlackout(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.disks[2].SetCapacity(sizeOf(c.disks[2].Snapshot(dataDir)) + 300_000)
+		c.awaitWaiting(2, "too little disk")
+		client := c.dial()
+		for range 10 {
+			c.submit(client, 1, 50_000)
+		}
+		for i := range c.cores {
+			c.stop(i)
+			c.disks[i].PowerCut()
+		}
+		for i := range c.cores {
+			c.start(i)
+		}
+		c.awaitWaiting(2, "no space is left")
+		c.disks[2].SetCapacity(1 << 40)
+		c.awaitReady(2)
+		c.submit(c.dial(), 1, 10)
+	})
+}

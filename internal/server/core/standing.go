@@ -71,7 +71,7 @@ func (c *Core) review() {
 	}
 	c.links.watch(v)
 	s.stalls.note(v)
-	away, refusal := c.whyAway(v), c.whyRefuse(v)
+	away, refusal := c.blameFullDisk(c.whyAway(v)), c.whyRefuse(v)
 	// One that leaves goes on as it was, until its neighbors have other parents or the cores have dropped it.
 	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
 	c.relay.SetLive(s.live)

@@ -81,17 +81,27 @@ func (c *Core) store(ctx context.Context, waiting []write) (count int, err error
 	}
 }
 
+const diskIsFull = "no space is left on the disk, so the log waits; add space, or trim the log if the other cores commit"
+
+// blameFullDisk takes why the core is away, if it is.
+func (c *Core) blameFullDisk(away string) string {
+	if away == "" || !c.diskFull.Load() {
+		return away
+	}
+	return diskIsFull + ". Until then: " + away
+}
+
 // awaitRoom returns the first of some records, once they leave room for a start and a trim: only a core that runs, or
 // can start, makes one. To the others it meanwhile looks like a disk that hangs.
 func (c *Core) awaitRoom(ctx context.Context, records []record.Record) ([]record.Record, error) {
-	for warned := false; !c.diskRoomy.Load() && !c.log.Fits(records); {
+	defer c.diskFull.Store(false)
+	for !c.diskRoomy.Load() && !c.log.Fits(records) {
 		if len(records) > 1 { // A start writes the last frame again, so smaller ones need less room.
 			records = records[:len(records)/2]
 			continue
 		}
-		if !warned {
-			c.announce(slog.LevelWarn, "no space is left on the disk, so the log waits; add space, or trim the log")
-			warned = true
+		if !c.diskFull.Swap(true) {
+			c.announce(slog.LevelWarn, diskIsFull)
 		}
 		if err := wake.After(ctx, houseEvery); err != nil {
 			return nil, err

@@ -204,6 +204,7 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return err
 		}
 	}
+	putOff := l.mayPutOffRoll(t) && !l.Fits(nil)
 	if err := l.convert(); err != nil {
 		return err
 	}
@@ -217,13 +218,8 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 		return err
 	}
 	l.salvaged = nil
-	// Every new segment repeats the votes in force. This one also repeats the last frame's blocks.
-	after := l.w.end()
-	if len(t.unproven) > 0 {
-		after, l.w.index = t.proven, l.w.index[:len(l.w.index)-len(t.unproven)]
-	}
 	// A mark that shows the log to be old stays until the log says so itself.
-	if err := l.rollAfter(opening{last: after}, t.unproven); err != nil {
+	if err := l.rollAtStart(t, putOff); err != nil {
 		return err
 	}
 	if !sure {
@@ -236,6 +232,18 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 	}
 	l.probeJoints()
 	return l.sweep()
+}
+
+// rollAtStart repeats the last frame's blocks, beside the votes in force, which every new segment does.
+func (l *Log) rollAtStart(t tail, putOff bool) error {
+	if putOff {
+		return l.putOffRoll(t.segment)
+	}
+	after := l.w.end()
+	if len(t.unproven) > 0 {
+		after, l.w.index = t.proven, l.w.index[:len(l.w.index)-len(t.unproven)]
+	}
+	return l.rollAfter(opening{last: after}, t.unproven)
 }
 
 // setAside takes files out of the log for good, and keeps their bytes. The log now goes on from an

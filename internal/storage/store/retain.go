@@ -106,7 +106,7 @@ func bytesOf(files []segment) (bytes int64) {
 // EndStaleSegment begins another segment if the last has taken commands for its share of a limit of age.
 func (l *Log) EndStaleSegment(age time.Duration, now time.Time) error {
 	s := l.lastSegment()
-	if age == 0 || !l.isStale(s, age, now) {
+	if age == 0 || !l.isStale(s, age, now) || !l.Fits(nil) {
 		return nil
 	}
 	return l.leave(s)

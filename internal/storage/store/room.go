@@ -27,12 +27,29 @@ func (l *Log) Fits(records []record.Record) bool {
 			bytes += int64(len(r.Table))
 		}
 	}
-	bytes += min(bytes, maxFrameBytes) // A start writes the last frame again, and the batches in force.
 	l.appendMu.Lock()
+	rolls := int64(1) // Each repeats the batches in force, and that of a start the last frame too.
+	if l.w.synced.end+bytes+frameHeaderBytes >= l.w.rollAt {
+		rolls++
+	}
+	bytes += min(bytes, maxFrameBytes)
 	for _, b := range l.w.batches {
-		bytes += int64(b.at.length)
+		bytes += rolls * int64(cmp.Or(len(b.packed), len(b.entries)))
 	}
 	l.appendMu.Unlock()
 	free, err := l.fs.Free(l.dir)
 	return err != nil || free >= bytes+spareBytes
+}
+
+// mayPutOffRoll reports whether a start's segment would only repeat the last one, which was synced before it got its name.
+func (l *Log) mayPutOffRoll(t tail) bool {
+	return t.frames == 1 && l.nextSegment == t.segment.number+1 && l.damage == nil && l.meta.version >= formatVersion
+}
+
+// putOffRoll leaves this run's first segment to its first record, so that starts alone never use up a disk.
+func (l *Log) putOffRoll(last segment) (err error) {
+	l.w.frame.reset(l.w.synced.end)
+	l.w.rollAt = 0
+	l.w.file, err = l.fs.Open(l.path(last.name()))
+	return err
 }

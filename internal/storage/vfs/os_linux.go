@@ -42,11 +42,17 @@ func (f osFile) Evict(offset, length int64) {
 // or FUSE file system may make far larger.
 // No byte is of use without a file to put it in. Some file systems have no limit on those, and report none.
 func freeBytes(s *unix.Statfs_t) int64 {
-	if s.Files > 0 && s.Ffree < spareInodes {
-		return 0
+	free := int64(s.Bavail * uint64(s.Frsize))
+	if s.Files > 0 && s.Ffree < fewInodes {
+		return min(free, max(int64(s.Ffree)-spareInodes, 0)*bytesPerInode)
 	}
-	return int64(s.Bavail * uint64(s.Frsize))
+	return free
 }
 
-// spareInodes are for the segments, flags and temporary files of all that is under way.
-const spareInodes = 32
+const (
+	// With fewInodes left, each counts for bytesPerInode. That is too little for new commands, and enough for what is under way.
+	fewInodes     = 32
+	bytesPerInode = 8 << 20
+	// spareInodes are for the temporary files of a trim.
+	spareInodes = 8
+)

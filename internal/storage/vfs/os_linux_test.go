@@ -16,7 +16,7 @@ func TestDiskWithoutInodesIsFull(t *testing.T) {
 	for _, c := range []struct {
 		files, free uint64
 		want        int64
-	}{{1000, 0, 0}, {1000, 3, 0}, {1000, 500, 40960}, {0, 0, 40960}} {
+	}{{1000, 0, 0}, {1000, 3, 0}, {1000, 31, 40960}, {1000, 500, 40960}, {0, 0, 40960}} {
 		if got := freeBytes(&unix.Statfs_t{Bavail: 10, Frsize: 4096, Files: c.files, Ffree: c.free}); got != c.want {
 			t.Errorf("with %d of %d inodes free, %d bytes are, want %d", c.free, c.files, got, c.want)
 		}

@@ -1,0 +1,32 @@
+package store_test
+
+import "testing"
+
+// Each log is started once, and then again and again with room for little more than its mark, also after power cuts. It goes on once it has room.
+func TestStartsAloneUseUpNoDisk(t *testing.T) {
+	for seed := range uint64(200) {
+		r := newRig(t, seed)
+		restart := func() {
+			before := r.model.clone()
+			r.must(r.log.Close())
+			if r.rng.IntN(3) == 0 {
+				r.fs.PowerCut()
+			}
+			if !before.matches(r.open()) {
+				t.Fatalf("seed %d: a start changed the state", seed)
+			}
+			r.checkIntact()
+		}
+		for range 3 {
+			r.fs.SetCapacity(1 << 40)
+			r.fill(1 + r.rng.IntN(10))
+			restart()
+			free, err := r.fs.Free("/data")
+			r.must(err)
+			r.fs.SetCapacity(1<<40 - free + 200)
+			for range 5 {
+				restart()
+			}
+		}
+	}
+}
