@@ -243,7 +243,10 @@ func (l *Log) rollAtStart(t tail, putOff bool) error {
 	if len(t.unproven) > 0 {
 		after, l.w.index = t.proven, l.w.index[:len(l.w.index)-len(t.unproven)]
 	}
-	return l.rollAfter(opening{last: after}, t.unproven)
+	if err := l.rollAfter(opening{last: after}, t.unproven); err != nil || l.Fits(nil) {
+		return err
+	}
+	return l.fs.SyncDir(l.dir) // The next start would have no room to reinstall it.
 }
 
 // setAside takes files out of the log for good, and keeps their bytes. The log now goes on from an

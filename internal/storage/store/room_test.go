@@ -2,7 +2,8 @@ package store_test
 
 import "testing"
 
-// Each log is started once, and then again and again with room for little more than its mark, also after power cuts. It goes on once it has room.
+// Each log is started on a nearly full disk, and then again and again with room for little more than its mark, also after power cuts.
+// It goes on once it has room.
 func TestStartsAloneUseUpNoDisk(t *testing.T) {
 	for seed := range uint64(200) {
 		r := newRig(t, seed)
@@ -17,13 +18,19 @@ func TestStartsAloneUseUpNoDisk(t *testing.T) {
 			}
 			r.checkIntact()
 		}
-		for range 3 {
-			r.fs.SetCapacity(1 << 40)
-			r.fill(1 + r.rng.IntN(10))
-			restart()
+		leave := func(bytes int64) {
+			const ample = 1 << 40
+			r.fs.SetCapacity(ample)
 			free, err := r.fs.Free("/data")
 			r.must(err)
-			r.fs.SetCapacity(1<<40 - free + 200)
+			r.fs.SetCapacity(ample - free + bytes)
+		}
+		for range 3 {
+			leave(1 << 30)
+			r.fill(1 + r.rng.IntN(10))
+			leave(60_000)
+			restart()
+			leave(200)
 			for range 5 {
 				restart()
 			}
