@@ -11,6 +11,9 @@ import (
 // to anybody, before the call. It commits nothing, rests on no clock, and takes about one round trip to a majority
 // of the cores, for which it waits as long as ctx lasts. Concurrent calls share their round trips.
 //
+// A state that is as far, with the same epoch, is current. After a blackout that takes a new command, which
+// [Reader.ReadPresent] does not.
+//
 // The receiver must be able to reach a core. A [Subscriber] checks that core's signature.
 func (r Reader) ReadIndex(ctx context.Context) (Position, error) {
 	return positionAfter(r.readIndex(ctx))
@@ -38,8 +41,11 @@ func (p Present) EpochAt(index uint64) uint64 {
 // ReadPresent is ReadIndex for a caller who compares its own state with the answer.
 func (r Reader) ReadPresent(ctx context.Context) (Present, error) {
 	last, err := r.readIndex(ctx)
-	next, err := positionAfter(last, err)
-	return Present{Next: next, NextEpoch: last.NextEpoch, LeaseTime: last.LeaseTime.UTC(), Restores: last.Restores}, err
+	if err != nil {
+		return Present{}, err
+	}
+	next := Position{Index: last.Index + 1, Epoch: last.Epoch}
+	return Present{Next: next, NextEpoch: last.NextEpoch, LeaseTime: last.LeaseTime.UTC(), Restores: last.Restores}, nil
 }
 
 // ReadIndex is as [Reader.ReadIndex].
@@ -51,7 +57,7 @@ func positionAfter(last current.Index, err error) (Position, error) {
 	if err != nil {
 		return Position{}, err
 	}
-	return Position{Index: last.Index + 1, Epoch: last.Epoch}, nil
+	return Position{Index: last.Index + 1, Epoch: last.SoleEpoch}, nil
 }
 
 // Arrival is what [Client.Await] waits for:

@@ -65,7 +65,7 @@ func StartReceiver(ctx context.Context, config ReceiverConfig, options ...Receiv
 	if err != nil {
 		return nil, err
 	}
-	reader := Reader{source: server, readIndex: server.ReadIndex, snapshots: server.Snapshots(), board: server.Progress()}
+	reader := Reader{source: server, readIndex: server.ReadIndex, snapshots: server.Snapshots(), board: server.Progress(), cluster: credentials.Cluster()}
 	return &Receiver{Reader: reader, server: server}, nil
 }
 

@@ -84,7 +84,8 @@ type Position struct {
 	Proof string
 }
 
-// From returns the position of an index, in whichever history is current.
+// From returns the position of an index, in whichever history is current. If it answers an [EpochError]
+// that this process has got, a subscription gives it that error's KeptEpoch.
 func From(index uint64) Position { return Position{Index: index} }
 
 // TrimmedError ends a subscription whose next index an operator has deleted.
@@ -121,6 +122,7 @@ var ErrTooManySubscriptions = subscribe.ErrTooMany
 type Reader struct {
 	source    subscribe.Source
 	readIndex current.ReadFunc
+	cluster   string // its id
 	// board is nil unless the receiver is in this process.
 	board *progress.Board
 	name  *string // nil for none
@@ -190,7 +192,8 @@ func (r Reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[U
 			case len(update.Commands) == 0:
 				update.LeaseTime = leaseTime
 			default:
-				update, err = Update{}, fmt.Errorf("lease time was taken back: %w", &EpochError{Was: leaseEpoch, Epoch: update.Next.Epoch, FirstIndex: next})
+				undone := r.noteUndo(Position{}, &EpochError{Was: leaseEpoch, Epoch: update.Next.Epoch, FirstIndex: next})
+				update, err = Update{}, fmt.Errorf("lease time was taken back: %w", undone)
 			}
 			if next = update.Next.Index; !yield(update, err) || err != nil {
 				return
@@ -211,6 +214,7 @@ func (r Reader) batches(ctx context.Context, from Position, copyData bool) iter.
 
 func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
+		from := r.withKeptEpoch(from) // zero once a command is applied
 		subscription, err := r.open(ctx, from)
 		if err != nil {
 			yield(Update{}, err)
@@ -244,7 +248,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 		for {
 			run, err := commands.next(ctx)
 			if err != nil {
-				yield(Update{}, err)
+				yield(Update{}, r.noteUndo(from, err))
 				return
 			}
 			update := Update{
@@ -255,6 +259,10 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 				return
 			}
 			subscription.Applied(run.NextIndex())
+			if from.Epoch != 0 && len(batch) > 0 {
+				r.closeUndo(from)
+				from = Position{}
+			}
 		}
 	}
 }

@@ -74,7 +74,7 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 		at, err := readIndex(ctx)
 		return at.NextEpoch, err
 	}
-	return &Subscriber{Reader: Reader{source: remote, readIndex: readIndex, snapshots: remote}, end: end}, nil
+	return &Subscriber{Reader: Reader{source: remote, readIndex: readIndex, snapshots: remote, cluster: credentials.Cluster()}, end: end}, nil
 }
 
 // Close ends all subscriptions, and closes their connections.

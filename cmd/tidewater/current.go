@@ -34,7 +34,7 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 	case c.JSON:
-		_, err = fmt.Printf(`{"index":%d,"epoch":%d,"nextEpoch":%d}`+"\n", at.Index, at.Epoch, at.NextEpoch)
+		_, err = fmt.Printf(`{"index":%d,"epoch":%d,"nextEpoch":%d,"lastEpoch":%d}`+"\n", at.Index, at.SoleEpoch, at.NextEpoch, at.Epoch)
 	default:
 		_, err = fmt.Println(at.Index)
 	}

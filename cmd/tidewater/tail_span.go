@@ -55,7 +55,8 @@ func (c *tailCommand) start(ctx context.Context, source tidewater.Reader) (tidew
 	case c.New && (given != tidewater.From(1) || !c.Since.IsZero()):
 		return given, errors.New("--new goes with neither --from, --epoch nor --since")
 	case c.New:
-		return source.ReadIndex(ctx)
+		present, err := source.ReadPresent(ctx)
+		return present.Next, err
 	case !c.Since.IsZero() && given == tidewater.From(1):
 		return source.Locate(ctx, c.Since)
 	}

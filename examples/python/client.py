@@ -43,15 +43,18 @@ class Position:
 
 @dataclass(frozen=True)
 class Present:
-    """The position after every acknowledged command, and the epoch of the commands that follow."""
+    """The position after every acknowledged command, and the epochs of the last and the next command."""
 
     index: int
     epoch: int
+    last_epoch: int
     next_epoch: int
 
-    def epoch_at(self, index: int) -> int:
-        """A state is current once it is as far as this position, and has the epoch for its own index."""
-        return self.next_epoch if index > self.index else self.epoch
+    def epoch_at(self, at: Position) -> int:
+        """A state is current once it is as far as this position, and has the epoch for its own."""
+        if at.index > self.index:
+            return self.next_epoch
+        return self.epoch if at.epoch > self.last_epoch else self.last_epoch
 
 
 class Nodes:
@@ -91,7 +94,7 @@ class Nodes:
         request = current_pb2.ReadIndexRequest()
         last: current_pb2.ReadIndexResponse
         last = self.call(lambda node: IndexServiceStub(node).ReadIndex(request, CALL_SECONDS))
-        return Present(last.index + 1, last.epoch, last.next_epoch or last.epoch)
+        return Present(last.index + 1, last.epoch, last.last_epoch or last.epoch, last.next_epoch or last.epoch)
 
     def close(self) -> None:
         for channel in self.channels:

@@ -21,9 +21,9 @@ def depot(receivers: Receivers, prefix: str, current: bool) -> None:
     for commands, position in receivers.subscribe("" if current else NAME, [prefix]):
         for command in commands:
             print(command.index, command.sender, command.key, command.data.decode(errors="replace"), flush=True)
-        if goal and position.epoch > goal.epoch_at(position.index):
+        if goal and position.epoch > goal.epoch_at(position):
             goal = receivers.read_index()
-        if goal and position.epoch == goal.epoch_at(position.index) and position.index >= goal.index:
+        if goal and position.epoch == goal.epoch_at(position) and position.index >= goal.index:
             return
 
 

@@ -132,8 +132,8 @@ type ReadIndexResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of a committed command, or 0 if there is none.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// That command's epoch. A state is current if it has applied the index, and its position has this epoch,
-	// or next_epoch if it has applied more.
+	// A state is current if it has applied the index, and its position has this epoch. It is next_epoch
+	// from format 6 on. Until then it is last_epoch, and a state that has applied more must have next_epoch.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// No reader had seen a later lease time, or more restores, before the call. Both move without commands, so
 	// a state that acts on them is current only once it has seen these too. A node of v0.4.0 leaves them out.
@@ -141,6 +141,9 @@ type ReadIndexResponse struct {
 	Restores    uint64 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
 	// The epoch of the commands after the index. A node of v0.4.0 leaves it out.
 	NextEpoch uint64 `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
+	// The epoch of the command at the index. A state that has applied no more is current with this one too.
+	// A node of v0.4.0 leaves it out.
+	LastEpoch uint64 `protobuf:"varint,6,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// After a challenge: a SignedIndex, and the certificate and the signature of a core.
 	Signed        []byte `protobuf:"bytes,14,opt,name=signed,proto3" json:"signed,omitempty"`
 	Signature     []byte `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -209,6 +212,13 @@ func (x *ReadIndexResponse) GetRestores() uint64 {
 func (x *ReadIndexResponse) GetNextEpoch() uint64 {
 	if x != nil {
 		return x.NextEpoch
+	}
+	return 0
+}
+
+func (x *ReadIndexResponse) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
 	}
 	return 0
 }
@@ -550,14 +560,16 @@ const file_tidewater_v1_current_proto_rawDesc = "" +
 	"\vSignedIndex\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x127\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1f.tidewater.v1.ReadIndexResponseR\x06answer\x12\x16\n" +
-	"\x06always\x18\x03 \x01(\bR\x06always\"\xd4\x01\n" +
+	"\x06always\x18\x03 \x01(\bR\x06always\"\xf3\x01\n" +
 	"\x11ReadIndexResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\"\n" +
 	"\rlease_time_us\x18\x03 \x01(\x04R\vleaseTimeUs\x12\x1a\n" +
 	"\brestores\x18\x04 \x01(\x04R\brestores\x12\x1d\n" +
 	"\n" +
-	"next_epoch\x18\x05 \x01(\x04R\tnextEpoch\x12\x16\n" +
+	"next_epoch\x18\x05 \x01(\x04R\tnextEpoch\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x06 \x01(\x04R\tlastEpoch\x12\x16\n" +
 	"\x06signed\x18\x0e \x01(\fR\x06signed\x12\x1c\n" +
 	"\tsignature\x18\x0f \x01(\fR\tsignature\"\x81\x01\n" +
 	"\fAwaitRequest\x12\x14\n" +

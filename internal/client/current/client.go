@@ -1,6 +1,7 @@
 package current
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -194,6 +195,9 @@ func (c *Client) ask(ctx context.Context, node string, challenge []byte) answer 
 			return answer{err: fmt.Errorf("%s: %w", node, err)}
 		}
 	}
-	at := Index{r.GetIndex(), r.GetEpoch(), stream.Time(r.GetLeaseTimeUs()), r.GetRestores(), max(r.GetNextEpoch(), r.GetEpoch())}
+	at := Index{
+		Index: r.GetIndex(), LeaseTime: stream.Time(r.GetLeaseTimeUs()), Restores: r.GetRestores(),
+		Epoch: cmp.Or(r.GetLastEpoch(), r.GetEpoch()), NextEpoch: max(r.GetNextEpoch(), r.GetEpoch()), SoleEpoch: r.GetEpoch(),
+	}
 	return answer{at: at, response: response.Msg, node: node}
 }

@@ -27,6 +27,8 @@ type Index struct {
 	Restores  uint64
 	// NextEpoch is that of the commands after Index. It is the later one if none has come since a blackout.
 	NextEpoch uint64
+	// SoleEpoch is for a caller that asks one epoch of every state at or past Index. See stream.Header.SoleEpoch.
+	SoleEpoch uint64
 }
 
 // ReadFunc waits for a read index as long as ctx lasts.
@@ -75,7 +77,8 @@ func (s service) respond(ctx context.Context, challenge []byte) (*v1.ReadIndexRe
 	}
 	at, err := s.read(ctx)
 	response := &v1.ReadIndexResponse{
-		Index: at.Index, Epoch: at.Epoch, LeaseTimeUs: uint64(at.LeaseTime), Restores: at.Restores, NextEpoch: at.NextEpoch,
+		Index: at.Index, Epoch: at.SoleEpoch, LastEpoch: at.Epoch, NextEpoch: at.NextEpoch,
+		LeaseTimeUs: uint64(at.LeaseTime), Restores: at.Restores,
 	}
 	if len(challenge) > 0 && err == nil {
 		err = sign(s.credentials, response, challenge)

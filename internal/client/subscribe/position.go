@@ -38,9 +38,9 @@ func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error)
 func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 	// shares reports whether the commands before an index are those of the subscriber's epoch.
 	shares := func(index uint64) bool {
-		before := branch.Before(index)
+		before, threshold := branch.Before(index), branch.Threshold(index)
 		for number := range epoch.Sharing(index) {
-			if p.Epoch == max(number, before) {
+			if p.Epoch == max(number, before) || p.Epoch == threshold && threshold > number {
 				return true
 			}
 		}

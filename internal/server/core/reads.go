@@ -49,7 +49,7 @@ func (c *Core) endReads(answer paxos.ReadIndex) {
 		last := c.seq.Last()
 		c.reads[0].at = current.Index{
 			Index: answer.Index, Epoch: answer.Epoch, LeaseTime: last.Lease.Time, Restores: last.Restores,
-			NextEpoch: max(answer.Epoch, last.Branch.Number),
+			NextEpoch: max(answer.Epoch, last.Branch.Number), SoleEpoch: last.SoleEpoch(answer.Epoch),
 		}
 		close(c.reads[0].done)
 		c.reads = c.reads[1:]

@@ -81,6 +81,9 @@ func Place(log *store.Log, next subscribe.Position) (none facts.Snapshot, _ erro
 		return none, err
 	}
 	current := log.Epoch()
+	if own := current.NumberBefore(branch, index+1); next.Epoch > own && next.Prove(current, log.Last().Branch) == nil {
+		next.Epoch = own // It is from a read index, and names the branch that begins there.
+	}
 	logged := proofAt(log, index)
 	proof := cmp.Or(logged, given)
 	switch admitted, err := next.Admits(current, branch); {

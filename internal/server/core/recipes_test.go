@@ -1,0 +1,134 @@
+package core_test
+
+// Programs that follow the manual of v0.4.0.
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/replica"
+)
+
+func TestNoUndoneStateIsPastAReadIndexInItsEpoch(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		copied := c.disks[0].Snapshot(dataDir)
+		undone := c.advance()
+		c.blackout(copied)
+		depot := c.startDepot("depot", "")
+		caller := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Receiver)
+		overJSON := func(ctx context.Context) (tidewater.Position, error) {
+			answer, err := tidewaterv1connect.NewIndexServiceClient(caller, "https://"+depot.Addr(), connect.WithProtoJSON()).
+				ReadIndex(ctx, connect.NewRequest(&v1.ReadIndexRequest{}))
+			c.must(err)
+			return tidewater.Position{Index: answer.Msg.GetIndex() + 1, Epoch: answer.Msg.GetEpoch()}, nil
+		}
+		for name, read := range map[string]func(context.Context) (tidewater.Position, error){
+			"client": c.dial().ReadIndex, "receiver": depot.ReadIndex, "subscriber": c.subscriber(depot.Addr()).ReadIndex, "JSON": overJSON,
+		} {
+			goal, err := read(c.ctx)
+			if c.must(err); undone.Index >= goal.Index && undone.Epoch == goal.Epoch {
+				t.Errorf("%s: the undone state at %+v passes for the read index %+v", name, undone, goal)
+			}
+		}
+	})
+}
+
+func TestAReadIndexIsAPositionAfterABlackout(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		c.blackout()
+		client, depot := c.dial(), c.startDepot("depot", "")
+		present, err := client.ReadIndex(c.ctx)
+		c.must(err)
+		r, err := replica.Start(new(lastCommand), replica.Config{Source: depot, From: present})
+		c.must(err)
+		defer r.Close()
+		c.must(r.Sync(c.ctx))
+		c.startDispatcher(depot.Reader)
+		c.publishAt(present)
+		c.wantAwait(client, tidewater.Arrival{Index: 1, Epoch: present.Epoch, Name: "dispatch", Timeout: enrolment}, "yes at 1")
+		c.advance()
+		c.blackout()
+		for _, reader := range []tidewater.Reader{depot.Reader, c.subscriber(depot.Addr()).Reader, c.subscriber(c.addresses[0]).Reader} {
+			if next, err := c.first(reader, present); err != nil || next.Index != 2 {
+				t.Errorf("a reader from %+v gets index %d and %v", present, next.Index, err)
+			}
+		}
+	})
+}
+
+func TestACallerWithAProofGetsTheEpochOfAReadIndexWithoutACommand(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		at := c.advance()
+		unproved := at.Epoch
+		for range 2 {
+			c.blackout()
+			goal, err := c.dial().ReadIndex(c.ctx)
+			c.must(err)
+			caller := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Core)
+			service := tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+c.addresses[0])
+			call, err := service.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
+			c.must(err)
+			for call.Receive() && call.Msg().GetEpoch() != goal.Epoch {
+			}
+			c.must(errors.Join(call.Err(), call.Close()))
+			page, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
+			c.must(err)
+			if at.Epoch = page.Msg.GetEpoch(); at.Epoch != goal.Epoch || page.Msg.GetProof() != at.Proof {
+				t.Errorf("with a proof the page is %v, and the read index %+v", page.Msg, goal)
+			}
+			page, err = service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: at.Index, Epoch: unproved}))
+			c.must(err)
+			if page.Msg.GetEpoch() != unproved || page.Msg.GetCurrentEpoch() != goal.Epoch {
+				t.Errorf("without a proof the page is %v, and the read index %+v", page.Msg, goal)
+			}
+		}
+	})
+}
+
+func TestAReaderThatAnswersAnUndoWithFromMixesNoHistories(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		early := c.backUp()
+		c.advance()
+		late := c.backUp()
+		at := c.advance()
+		first := func(from tidewater.Position) error {
+			_, err := c.first(c.subscriber(c.addresses[0]).Reader, from)
+			return err
+		}
+		for i, backup := range []faultfs.Snapshot{late, early} {
+			c.stop(0)
+			c.restore(backup, 0)
+			c.awaitReady(0)
+			for range 3 {
+				_, err := c.dial().Submit(c.ctx, []byte("new"))
+				c.must(err)
+			}
+			for reader := range 2 {
+				err := first(at)
+				if undo, told := errors.AsType[*tidewater.EpochError](err); !told || undo.FirstIndex != uint64(3-i) {
+					t.Fatalf("after restore %d, reader %d gets %v", i+1, reader, err)
+				}
+			}
+			at = tidewater.From(uint64(3 - i))
+			c.must(first(at)) // It does not apply that command.
+		}
+		c.must(first(tidewater.From(3))) // Both have been told, so this is a new reader.
+	})
+}
