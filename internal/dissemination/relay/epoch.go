@@ -123,6 +123,7 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
 	r.branch, r.idle, r.offer.epoch = stream.Branch{}, nil, stream.Epoch{}
 	r.trim, r.proofs = stream.Trim{}, proofs{}
+	r.loss.Store(nil)
 	r.progress.Restart()
 	if was.Number != 0 {
 		if epoch.Number != 0 && epoch != was {

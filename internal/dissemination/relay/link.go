@@ -125,6 +125,7 @@ func (r *Relay) receive(id gossip.Conn, l *link, in incoming) error {
 			r.remind(r.links[id], status.TickStamp)
 			if l.Peer().Role == identity.Core {
 				r.offer.hearCore(status)
+				r.trust.hearCore(status)
 			}
 		}
 		r.machine.Receive(now, id, f.message)

@@ -92,7 +92,7 @@ type Relay struct {
 	head      uint64        // the newest block known to exist
 	nextIndex uint64        // the index after that block
 	heardAt   time.Duration // when head or tick last moved
-	sureAt    time.Duration // from when it gives verdicts again, after a silence
+	trust     trust
 	// These are the ticks that have told a receiver of its trim point, and of the last loss.
 	trimTick, lossTick stream.Tick
 	believed           []stream.SignerID // those whom the fields above rest on

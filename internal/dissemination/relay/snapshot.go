@@ -48,7 +48,7 @@ func (o *offer) hear(now time.Duration, t stream.Tick) {
 
 // hearCore takes a core's Status, which follows its tick.
 func (o *offer) hearCore(s *gossip.Status) {
-	o.vouched = o.vouched || len(s.Offers) > 0 && s.Offers[0][0].Fed
+	o.vouched = o.vouched || isInTouch(s)
 }
 
 // OfferCatalog tells the fleet of a core's snapshots. While the catalog is outdated, the

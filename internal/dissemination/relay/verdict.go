@@ -8,16 +8,39 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/dissemination/gossip"
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// trust is what a receiver's word from the cores is worth. The first may be any node's last, however
+// old, and so may what ends a silence. So more must keep coming until sureAt.
+type trust struct {
+	heard  bool
+	sureAt time.Duration
+	// starting says that there has been no silence since the first.
+	starting bool
+}
+
 // hear notes word from the cores. The caller holds the mutex.
 func (r *Relay) hear(now time.Duration) {
-	if r.source == nil && r.heardAt != 0 && r.outOfTouch(now) {
-		r.sureAt = now + rivalPatience // What ends a silence may be as old as that.
+	switch t := &r.trust; {
+	case r.source != nil:
+	case !t.heard:
+		*t = trust{heard: true, sureAt: now + rivalPatience, starting: true}
+	case r.outOfTouch(now):
+		t.sureAt, t.starting = now+rivalPatience, false
 	}
 	r.heardAt = now
 }
+
+// hearCore takes a core's Status, which follows its tick. That of a core in touch is no older than the receiver.
+func (t *trust) hearCore(s *gossip.Status) {
+	if t.starting && isInTouch(s) {
+		t.sureAt = 0
+	}
+}
+
+func isInTouch(core *gossip.Status) bool { return len(core.Offers) > 0 && core.Offers[0][0].Fed }
 
 // withholds reports whether an error is a verdict that the node cannot vouch for now.
 func (r *Relay) withholds(at subscribe.Position, err error) bool {
@@ -27,7 +50,7 @@ func (r *Relay) withholds(at subscribe.Position, err error) bool {
 	now := r.lock()
 	defer r.unlock()
 	_, undo := errors.AsType[*subscribe.EpochError](err) // Every restore ends a silence, and its readers must hear at once.
-	return r.outOfTouch(now) || now < r.sureAt && !undo
+	return r.outOfTouch(now) || r.source == nil && !r.trust.heard || now < r.trust.sureAt && (r.trust.starting || !undo)
 }
 
 // evidence returns the tick that bears a verdict out, if any does.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -56,4 +57,46 @@ func TestANodeThatHearsTheCoresAgainTellsOfAnUndoAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReceiverThatHasJustStartedTakesNoOldTickForAVerdict(t *testing.T) {
+	for _, beside := range []string{"a receiver", "a core"} {
+		for name, from := range map[string]tidewater.Position{"trimmed": {Index: 1}, "undone": {Index: 40, Epoch: 1}} {
+			virtual.Run(t, name+" beside "+beside, func(t *testing.T) {
+				f := newFleet(t, 1, 8)
+				f.commit(10, 5)
+				f.Restore(5)
+				f.Trim(3)
+				f.TellOfTrim(16)
+				seed := f.Addresses[0]
+				if beside == "a receiver" {
+					seed = f.receiver().Addr()
+				}
+				verdict := func(r *tidewater.Receiver, patience time.Duration) error {
+					ctx, cancel := context.WithTimeout(f.ctx, patience)
+					defer cancel()
+					for _, err := range r.Subscribe(ctx, from) {
+						if subscribe.IsVerdict(err) {
+							return err
+						}
+					}
+					return nil
+				}
+				time.Sleep(2 * stream.Promise)
+				if verdict(f.receiver(), stream.Promise/2) == nil {
+					t.Error("the word of a core in touch gives no verdict")
+				}
+				f.SetLive(false)
+				time.Sleep(5 * stream.Promise)
+				r := f.receiver(seed)
+				if err := verdict(r, 5*stream.Promise); err != nil {
+					t.Errorf("with no core in touch, the reader gets %v", err)
+				}
+				f.SetLive(true)
+				if verdict(r, 5*stream.Promise) == nil {
+					t.Error("no verdict comes once the core is back")
+				}
+			})
+		}
+	}
 }

@@ -185,6 +185,13 @@ func (c *Cores) Trim(blocks int) {
 	c.log.trimmed = blocks
 }
 
+// TellOfTrim has the ticks name a trim point.
+func (c *Cores) TellOfTrim(before uint64) {
+	for _, s := range c.sources {
+		s.relay.SetTrimmed(before)
+	}
+}
+
 // PutBack restarts the sources in an epoch that may be an earlier one, with an empty log.
 func (c *Cores) PutBack(epoch stream.Epoch) {
 	c.t.Helper()
