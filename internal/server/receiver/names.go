@@ -29,8 +29,8 @@ const (
 
 // loadNames has a board expect those that were saved, unless that was by another receiver or in another cluster.
 func (s *seeds) loadNames(receiver string, board *progress.Board) {
-	lines, cluster, _ := strings.Cut(string(s.read(namesFile)), clusterLabel)
-	if strings.TrimSpace(cluster) != s.cluster {
+	lines, ours := strings.CutSuffix(strings.TrimSpace(string(s.read(namesFile))), clusterLabel+s.cluster)
+	if !ours {
 		return
 	}
 	for line := range strings.Lines(lines) {

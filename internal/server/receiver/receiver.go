@@ -111,6 +111,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	var saving sync.WaitGroup
+	saving.Go(func() { known.keepSaving(life) })
 	saving.Go(func() { known.keepUplink(life, uplink, r.Uplink) })
 	saving.Go(func() { known.keepNames(life, n.Name(), names, r.Progress()) })
 	return &Receiver{

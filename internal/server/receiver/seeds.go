@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/storage/vfs"
@@ -41,6 +43,14 @@ type seeds struct {
 	labeled bool
 	// saved, unless nil, is closed once the last write has ended.
 	saved chan struct{}
+	files map[string]*file
+}
+
+// file is one that was given to save.
+type file struct {
+	text []byte // the latest
+	// due says that a write has failed, and no other has been asked for since. failing lasts until one succeeds.
+	due, failing bool
 }
 
 func (s *seeds) all() []string {
@@ -110,6 +120,11 @@ func (s *seeds) save(name string, text []byte) {
 	if s.dataDir == "" {
 		return
 	}
+	if s.files == nil {
+		s.files = map[string]*file{}
+	}
+	f := cmp.Or(s.files[name], &file{})
+	s.files[name], f.text, f.due = f, text, false
 	before, saved := s.saved, make(chan struct{})
 	s.saved = saved
 	go func() {
@@ -117,10 +132,32 @@ func (s *seeds) save(name string, text []byte) {
 		if before != nil {
 			<-before
 		}
-		if err := s.write(filepath.Join(s.dataDir, name), text); err != nil {
-			s.log.Warn("cannot save what the receiver has learned", "file", name, "error", err)
+		err := s.write(filepath.Join(s.dataDir, name), text)
+		s.mu.Lock()
+		news := err != nil && !f.failing
+		f.due, f.failing = err != nil, err != nil
+		s.mu.Unlock()
+		if news {
+			s.log.Warn("cannot save what the receiver has learned; still trying", "file", name, "error", err)
 		}
 	}()
+}
+
+// keepSaving repeats the writes that have failed, until the context ends.
+func (s *seeds) keepSaving(ctx context.Context) {
+	for wake.After(ctx, stream.Promise/2) == nil {
+		s.saveAgain()
+	}
+}
+
+func (s *seeds) saveAgain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, f := range s.files {
+		if f.due {
+			s.save(name, f.text)
+		}
+	}
 }
 
 func writeFile(path string, text []byte) error {
@@ -134,6 +171,7 @@ func writeFile(path string, text []byte) error {
 func (s *seeds) flush() {
 	ctx, cancel := context.WithTimeout(context.Background(), stream.Promise)
 	defer cancel()
+	s.saveAgain()
 	s.awaitSaved(ctx)
 }
 

@@ -1,0 +1,64 @@
+package receiver
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// saveTwoWorkers gives each of some names that many.
+func saveTwoWorkers(s *seeds, names ...string) {
+	board := progress.NewBoard()
+	for _, name := range names {
+		board.Recall(name, progress.Roll{Most: 2})
+	}
+	ended, end := context.WithCancel(context.Background())
+	end()
+	s.keepNames(ended, "depot", nil, board)
+	s.awaitSaved(context.Background())
+}
+
+func wantTwoWorkers(t *testing.T, s *seeds, names ...string) {
+	t.Helper()
+	board := progress.NewBoard()
+	s.loadNames("depot", board)
+	for _, name := range names {
+		if rolls := board.Rolls(); rolls[name].Most != 2 {
+			t.Errorf("a restart recalls %v, and not the workers of %s", rolls, name)
+		}
+	}
+}
+
+func TestNoNamePassesForALabelOfItsFile(t *testing.T) {
+	s := &seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: writeFile}
+	saveTwoWorkers(s, "billing", "cluster", "receiver")
+	wantTwoWorkers(t, s, "billing", "cluster", "receiver")
+}
+
+func TestWorkersAreSavedOnceTheDiskHasRoom(t *testing.T) {
+	for _, then := range []func(*seeds){func(*seeds) { time.Sleep(stream.Promise) }, (*seeds).flush} {
+		synctest.Test(t, func(t *testing.T) {
+			var room atomic.Bool
+			s := &seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: func(path string, text []byte) error {
+				if !room.Load() {
+					return syscall.ENOSPC
+				}
+				return writeFile(path, text)
+			}}
+			go s.keepSaving(t.Context())
+			saveTwoWorkers(s, "billing")
+			time.Sleep(2 * stream.Promise)
+			synctest.Wait()
+			room.Store(true)
+			then(s)
+			wantTwoWorkers(t, s, "billing")
+		})
+	}
+}
