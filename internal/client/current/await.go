@@ -97,7 +97,7 @@ var remedies = []struct{ reason, text string }{
 	{"crowded", fmt.Sprintf("the depot has had too many to count (%d names, %d workers of one, or hundreds of prefixes): "+
 		"run tidewater retire DEPOT/NAME for those that have gone", progress.MaxNames, progress.MaxWorkers)},
 	{"unknown", "a restore may have lost the subscription or some of its workers: start all that belong there, " +
-		"and say so with tidewater expect DEPOT"},
+		"and say so with tidewater expect DEPOT, or once for all cores with tidewater expect CORE"},
 	{"guest", "a worker reads there whose first address has not heard of it: start that node, or correct the address"},
 }
 

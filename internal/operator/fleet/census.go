@@ -105,9 +105,6 @@ func (v *View) takeCensus(roster facts.Roster, enrolling generations) census {
 			c.complete = append(c.complete, receiver)
 		}
 	}
-	if v.hasDeposit && doubtsCores(roster, v.restores) {
-		c.complete = append(c.complete, allCores)
-	}
 	return c
 }
 

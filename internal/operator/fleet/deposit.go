@@ -2,7 +2,7 @@ package fleet
 
 // A restore restarts every core, so none recalls which names read at it after the backup. The cores therefore
 // deposit that part of the roster with each receiver, and one that outlives the restore hands it back.
-// Until one has, or an operator has vouched for the cores, their names are in doubt.
+// A name may have begun after the last deposit, so the cores' names are in doubt until an operator has vouched for them.
 
 import (
 	"context"
@@ -47,7 +47,7 @@ func (v *View) isCore(name string) bool {
 
 // depositOf returns what a roster that is in no doubt has on the cores' subscriptions.
 func (v *View) depositOf(roster facts.Roster) *v1.Deposit {
-	deposit := &v1.Deposit{Rolls: map[string]*v1.Roll{}, Whole: true}
+	deposit := &v1.Deposit{Rolls: map[string]*v1.Roll{}}
 	for _, core := range v.cores.Load().Names {
 		m := unmarked(roster[corePrefix+identity.FoldName(core)])
 		for name, g := range m.Subscriptions {
@@ -72,5 +72,4 @@ func (v *View) takeDeposit(state facts.State, deposit *v1.Deposit) {
 			v.keepCrew(state, key, facts.Crew{Generation: g, Workers: roll.GetWorkers(), Posts: roll.GetPosts()})
 		}
 	}
-	v.hasDeposit = v.hasDeposit || deposit.GetWhole()
 }

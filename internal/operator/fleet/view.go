@@ -71,8 +71,6 @@ type View struct {
 	inherited generations
 	// crews has those that receivers have told of, until the roster has them.
 	crews map[string]facts.Crew
-	// hasDeposit says that inherited and crews have taken a whole one.
-	hasDeposit bool
 	// restores is as of the last look for changes to the roster.
 	restores uint64
 	// arrivals has, by folded name, the first that is not settled yet.

@@ -67,6 +67,7 @@ func TestAwaitMissesTheDepotsThatARestoreHasMadeTheRosterForget(t *testing.T) {
 		c.startDispatcher(known.Reader)
 		c.wantAwait(client, arrival(2, ""), "[{known unknown 0}]")
 		c.expect("known")
+		c.expect(c.cores[0].Status().GetName())
 		c.wantAwait(client, arrival(2, ""), "yes at 2")
 	})
 }

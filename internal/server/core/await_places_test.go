@@ -179,6 +179,7 @@ func TestARestoreForgetsNoSubscriptionAtACore(t *testing.T) {
 		client, core := c.loseASubscriptionAtACore(false)
 		c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch", Timeout: 2 * enrolment}, "[{"+core+" unattended 0}]")
 		c.retire(core + "/dispatch")
+		c.expect(core)
 		time.Sleep(enrolment)
 		c.wantAwait(client, arrival(2, ""), "yes at 1")
 	})
@@ -195,5 +196,29 @@ func TestTheCoresNamesAreUnknownIfNoReceiverOutlivesARestore(t *testing.T) {
 		c.wantAwait(client, arrival(2, ""), "[{"+core+" unattended 0}]")
 		c.startDispatcher(c.subscriber(c.addresses[0]).Reader)
 		c.wantAwait(client, arrival(2, ""), "yes at 2")
+	})
+}
+
+func TestAReceiverThatWasCutOffVouchesForNoNamesAtCores(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var line virtual.Gate
+		c := newCluster(t, 3)
+		core := c.cores[0].Status().GetName()
+		c.startDispatcher(c.startDepotWith("steady", tidewater.ReceiverConfig{}, cutNetwork{c.net, true, &line}).Reader)
+		time.Sleep(enrolment)
+		c.submit(c.dial(), 1, 10)
+		backup := c.backUp()
+
+		line.Shut()
+		worker := c.startDispatcher(c.subscriber(c.addresses[0]).Reader)
+		time.Sleep(enrolment)
+		worker.stop()
+		c.stop(0, 1, 2)
+		c.restore(backup, 0, 1, 2)
+		line.Open()
+		c.expectIssued()
+		client := c.dial()
+		c.submit(client, 1, 10)
+		c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch", Timeout: 4 * enrolment}, "[{"+core+" unknown 0} ")
 	})
 }

@@ -21,6 +21,13 @@ func (c *cluster) expectIssued() {
 	c.must(err)
 }
 
+// completeRestore also declares that no other name reads at a core.
+func (c *cluster) completeRestore() {
+	c.t.Helper()
+	c.expectIssued()
+	c.expect(c.cores[0].Status().GetName())
+}
+
 func (c *cluster) expect(name string) {
 	c.t.Helper()
 	c.must(c.operator().ChangeRoster(c.ctx, c.addresses[:1], &v1.ChangeRosterRequest{Expect: []string{name}})[0].Err)
@@ -43,7 +50,7 @@ func TestAwaitMissesADepotThatChangedItsZoneAfterTheBackup(t *testing.T) {
 		c.must(moved.Close())
 		c.stop(0, 1, 2)
 		c.restore(backup, 0, 1, 2)
-		c.expectIssued()
+		c.completeRestore()
 		client := c.dial()
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(2, "west"), "[{moved silent 0}]")
@@ -92,6 +99,7 @@ func TestAwaitMissesALateJoinerAfterARestoreThatWasSignedAtOnce(t *testing.T) {
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(2, ""), "[{joiner silent 0}]")
 		c.retire("joiner")
+		c.expect(c.cores[0].Status().GetName())
 		c.wantAwait(client, arrival(2, ""), "yes at 1")
 	})
 }
@@ -138,7 +146,7 @@ func TestAwaitMissesASubscriptionThatNeitherTheBackupNorItsReceiverRecalls(t *te
 		c.must(diskless.Close())
 		c.stop(0, 1, 2)
 		c.restore(backup, 0, 1, 2)
-		c.expectIssued()
+		c.completeRestore()
 		client := c.dial()
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(2, ""), "[{diskless silent 0}]")
@@ -169,7 +177,7 @@ func TestAwaitMissesASubscriptionThatTheBackupAndAnOldDataFolderLack(t *testing.
 		c.must(depot.Close())
 		c.stop(0, 1, 2)
 		c.restore(backup, 0, 1, 2)
-		c.expectIssued()
+		c.completeRestore()
 		client := c.dial()
 		c.submit(client, 1, 10)
 		c.startDepotWith("depot", tidewater.ReceiverConfig{DataDir: oldCopy}, c.net)
@@ -204,7 +212,7 @@ func awaitANameThatTheBackupHasRetired(t *testing.T, resumes bool, want string) 
 	c.must(depot.Close())
 	c.stop(0, 1, 2)
 	c.restore(backup, 0, 1, 2)
-	c.expectIssued()
+	c.completeRestore()
 	client := c.dial()
 	c.submit(client, 1, 10)
 	c.startDepotWith("depot", withDisk, c.net)

@@ -233,7 +233,7 @@ func TestAwaitCountsNothingThatARestoreHasUndone(t *testing.T) {
 		time.Sleep(time.Second)
 		c.stop(0, 1, 2)
 		c.restore(backup, 0, 1, 2)
-		c.expectIssued()
+		c.completeRestore()
 		clear(c.committed)
 		c.submit(c.dial(), 4, 10)
 		time.Sleep(enrolment)
