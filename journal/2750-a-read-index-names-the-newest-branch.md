@@ -7,7 +7,7 @@
 **Invariant.** A state that is at or past a read index, with its `epoch`, has only the cluster's commands.
 
 **Fix.** From format 6 on, while the newest branch has no command, `epoch` is one below its number. A position at the branch's start may have that,
-so a read index still serves to subscribe, to await and to publish. `lastEpoch` has the former value.
+so a read index still serves to subscribe, to await and to publish. That number is as unlikely to be another history's as a drawn one. `lastEpoch` has the former value.
 
 **Cost.** A sound state and an undone one make the same call, and have the same epoch. An answer that passes the first passes the second, which is only further on.
 And no core can tell a blackout from a rollback. So after a blackout, a state that compares only `epoch` waits for the next command, as it always has after a restore.

@@ -23,7 +23,7 @@ func randomMoments(random *rand.Rand) []moment {
 	all := []moment{{epoch: stream.Epoch{Number: number, FirstIndex: 1}, commands: []uint64{1, 2, 3, 4, 5}}}
 	var restores []moment
 	for range 12 {
-		number++
+		number += 2 // Drawn numbers lie far apart, and a branch also takes the one below its own.
 		m := all[random.IntN(len(all))]
 		m.commands = slices.Clone(m.commands[:max(len(m.commands)-random.IntN(4), 1)])
 		next := uint64(len(m.commands)) + 1
