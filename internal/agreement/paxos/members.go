@@ -315,8 +315,17 @@ func (n *Node) nextStep() facts.Cores {
 		}
 		return next
 	}
-	list.Frozen = n.view.Aside != 0
+	list.Frozen = n.view.Aside != 0 && (list.Frozen || !n.removalAwaitsVotes())
 	return list
+}
+
+// removalAwaitsVotes reports whether votes of this generation are on their way that may let a core leave.
+// A freeze would begin another, and so void them.
+func (n *Node) removalAwaitsVotes() bool {
+	list := &n.members.applied
+	return leavers(list) != 0 && (n.live()&^n.view.Behind()).Where(func(c record.Core) bool {
+		return n.view.Peers[c].VotedIn < list.Generation && !n.view.Peers[c].Hung
+	}) != 0
 }
 
 // wantedLists returns the changes of roles that are wanted, the most urgent first. Nobody

@@ -1,14 +1,13 @@
 package paxos_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -51,14 +50,14 @@ func TestNoPolicyMakesCommitsHangOnOneWitness(t *testing.T) {
 	}
 }
 
-func TestARunningCoreLeavesWhileAnotherIsSetAside(t *testing.T) {
+// leavingBesideOneAside returns five cores. The last is set aside, and the first leads, and is asked to remove the second.
+func leavingBesideOneAside(t *testing.T) *script {
 	s := newScript(t, 5)
 	for _, m := range s.cores {
 		m.policy.gone, m.policy.benched, m.policy.covered = paxos.Only(4), paxos.Only(4), 0b11
 	}
 	s.elect(0, 1, 2, 3)
-	leader := s.cores[0]
-	list := *leader.Cores()
+	list := *s.cores[0].Cores()
 	if !list.Frozen {
 		t.Fatal("no core is set aside")
 	}
@@ -67,12 +66,36 @@ func TestARunningCoreLeavesWhileAnotherIsSetAside(t *testing.T) {
 	if err := proposer.Propose(1, facts.Reseat{Cores: list}, nil); err != nil {
 		t.Fatal(err)
 	}
-	leader.Submit(s.now, proposer.Take(facts.Docket{}))
+	s.cores[0].Submit(s.now, proposer.Take(facts.Docket{}))
+	return s
+}
+
+func TestARunningCoreLeavesWhileAnotherIsSetAside(t *testing.T) {
+	s := leavingBesideOneAside(t)
+	const steps = 6 // the request, the thaw, the end of its vote and of its seat, and two to set the other aside again
+	want := s.cores[0].Cores().Generation + steps
 	s.talk(0, 1, 2, 3)
 	s.talk(0, 1, 2, 3)
-	var failure error
-	if now := leader.Cores(); now.Seats[1].Role != "" {
-		failure = fmt.Errorf("it is still listed in generation %d", now.Generation)
+	if now := s.cores[0].Cores(); now.Seats[1].Role != "" || now.Generation != want {
+		t.Errorf("its role is %q in generation %d, want none in %d", now.Seats[1].Role, now.Generation, want)
 	}
-	knownbug.Always(t, "A removal can stall while another core is set aside", failure)
+}
+
+func TestARemovalThatMustWaitLeavesTheRegionCovered(t *testing.T) {
+	s := leavingBesideOneAside(t)
+	for until := s.now + stream.Promise; s.cores[0].Cores().Frozen; s.now += time.Millisecond {
+		if s.now > until {
+			t.Fatal("the list never thaws")
+		}
+		for c := range record.Core(4) {
+			s.step(c, 0, 1, 2, 3)
+		}
+	}
+	s.cores[3].AwaitRereads(func() uint64 { return 0 })
+	s.talk(0, 1, 2, 3)
+	before := *s.cores[0].Cores()
+	s.talk(0, 1, 2, 3)
+	if now := *s.cores[0].Cores(); !now.Frozen || now != before || now.Seats[1].Role != facts.Covered {
+		t.Errorf("the list went from %+v to %+v", before, now)
+	}
 }

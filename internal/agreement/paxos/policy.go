@@ -134,6 +134,11 @@ func (v *View) Impaired() Set {
 	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Hung || v.Peers[c].Disk.Low })
 }
 
+// Behind returns the cores that say that they are catching up. A vote is a prefix of the log, so they add none until they are level.
+func (v *View) Behind() Set {
+	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Late || v.Peers[c].Opinion.Parent != 0 })
+}
+
 // Able returns the cores that new commits can rest on, learners too: they are sure, in touch and not impaired.
 func (v *View) Able() Set { return v.inTouch(v.All) &^ v.Impaired() }
 
