@@ -993,6 +993,8 @@ type Agreement struct {
 	Listed bool `protobuf:"varint,43,opt,name=listed,proto3" json:"listed,omitempty"`
 	// Whether a write has waited for the disk for over 2 s. The core's votes wait with it.
 	DiskHangs bool `protobuf:"varint,44,opt,name=disk_hangs,json=diskHangs,proto3" json:"disk_hangs,omitempty"`
+	// Whether the core is catching up with the others. It adds no vote until it is level.
+	Behind bool `protobuf:"varint,45,opt,name=behind,proto3" json:"behind,omitempty"`
 	// How much of the log every core keeps, for a person. Empty if no core sets a limit.
 	Retention string `protobuf:"bytes,50,opt,name=retention,proto3" json:"retention,omitempty"`
 	// What an operator should know of that, though nothing is wrong yet: retentions that differ, an age that the
@@ -1123,6 +1125,13 @@ func (x *Agreement) GetListed() bool {
 func (x *Agreement) GetDiskHangs() bool {
 	if x != nil {
 		return x.DiskHangs
+	}
+	return false
+}
+
+func (x *Agreement) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -1703,7 +1712,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
 	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
-	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xb1\x04\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xc9\x04\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1720,7 +1729,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06listed\x18+ \x01(\bR\x06listed\x12\x1d\n" +
 	"\n" +
-	"disk_hangs\x18, \x01(\bR\tdiskHangs\x12\x1c\n" +
+	"disk_hangs\x18, \x01(\bR\tdiskHangs\x12\x16\n" +
+	"\x06behind\x18- \x01(\bR\x06behind\x12\x1c\n" +
 	"\tretention\x182 \x01(\tR\tretention\x12'\n" +
 	"\x0fretention_notes\x183 \x03(\tR\x0eretentionNotes\x121\n" +
 	"\barchives\x184 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\x12\x14\n" +

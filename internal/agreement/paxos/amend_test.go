@@ -18,6 +18,7 @@ func TestNoCoreLeavesUntilAMajorityOfTheRestIsLevel(t *testing.T) {
 			m.CountSnapshots(func(facts.Snapshot) bool { return behind })
 		},
 		"it fills a hole": (*member).lackFirstBlock,
+		"it pulls slots":  func(m *member, behind bool) { m.policy.late = behind },
 		"it reads a log":  func(m *member, behind bool) { m.policy.parent = map[bool]paxos.Set{true: paxos.Only(0)}[behind] },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -243,13 +243,13 @@ func (n *Node) holdsChange(v record.Value) bool {
 func (n *Node) live() Set { return n.view.inTouch(n.view.All) }
 
 // level returns those of them that can take over from a member that leaves: they could vote for the next
-// slot without reading a log, and have every snapshot, which may else be on the leaving one alone.
+// slot without catching up, and have every snapshot, which may else be on the leaving one alone.
 func (n *Node) level() Set {
-	return n.live().Where(func(c record.Core) bool {
+	return (n.live() &^ n.view.Behind()).Where(func(c record.Core) bool {
 		p := &n.view.Peers[c]
 		// A status is a link's delay old, and under load this core may have dropped more slots in that time.
-		keepsUp := p.VotedIn == n.members.applied.Generation && !p.Opinion.Late
-		return p.Opinion.Parent == 0 && (p.Applied >= n.me.Dropped || keepsUp) && !p.Disk.Fetching
+		keepsUp := p.VotedIn == n.members.applied.Generation
+		return (p.Applied >= n.me.Dropped || keepsUp) && !p.Disk.Fetching
 	})
 }
 

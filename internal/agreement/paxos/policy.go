@@ -139,6 +139,15 @@ func (v *View) Behind() Set {
 	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Late || v.Peers[c].Opinion.Parent != 0 })
 }
 
+// Missed returns the voters that are behind, if there is a quorum with them and none without.
+func (v *View) Missed() Set {
+	voters, behind := v.Voters(), v.Behind()
+	if !v.Quorum(voters) || v.Quorum(voters&^behind) {
+		return 0
+	}
+	return voters & behind
+}
+
 // Able returns the cores that new commits can rest on, learners too: they are sure, in touch and not impaired.
 func (v *View) Able() Set { return v.inTouch(v.All) &^ v.Impaired() }
 

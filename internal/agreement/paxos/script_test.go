@@ -16,6 +16,7 @@ import (
 // puppet is a policy that does nothing unless the script says so.
 type puppet struct {
 	nominate   bool
+	late       bool
 	parent     paxos.Set
 	gone, deaf paxos.Set
 	wantBytes  int
@@ -33,7 +34,7 @@ func (p *puppet) Plan(v *paxos.View) paxos.Plan {
 	if plan.Tree[v.Self] = v.All; p.lingers {
 		plan.SealEvery, plan.SealBytes = 2*time.Second, 1<<20
 	}
-	plan.Benched, plan.Covered = p.benched, p.covered
+	plan.Benched, plan.Covered, plan.Opinion.Late = p.benched, p.covered, p.late
 	plan.WantBytes, p.nominate = p.wantBytes, false
 	return plan
 }

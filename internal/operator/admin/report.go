@@ -24,7 +24,7 @@ type Report struct {
 	Leader    string `json:"leader"`
 	LastIndex uint64 `json:"last_index"`
 	Cores     int    `json:"cores"`
-	// Voting counts the cores that answered and are sure of their disks, unless those hang.
+	// Voting counts the cores that answered, and add to a majority now.
 	Voting int `json:"voting"`
 	// Format is the one in force, or 0 if no core answered.
 	Format uint32 `json:"format"`

@@ -57,7 +57,7 @@ func Gone(p *v1.Progress) bool { return p.GetSubscribers() == 0 }
 func Undone(p *v1.Progress) bool { return p.GetUndoneFrom() > 0 }
 
 // Votes reports whether a core adds to a majority now.
-func Votes(a *v1.Agreement) bool { return a.GetVoting() && !a.GetDiskHangs() }
+func Votes(a *v1.Agreement) bool { return a.GetVoting() && !a.GetDiskHangs() && !a.GetBehind() }
 
 // StateOf judges a status, which is nil if the node gave none.
 func StateOf(s *v1.NodeStatus) State {

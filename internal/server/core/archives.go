@@ -18,7 +18,7 @@ func (c *Core) mountArchives() func(context.Context) {
 			defer c.mu.Unlock()
 			away := c.whyAway(c.machine.View())
 			if c.machine.View().Me().Hung { // Its log stands still, while the others' may grow.
-				away = cmp.Or(away, c.standing.stalls.why())
+				away = cmp.Or(away, c.whyStalled(c.machine.View()))
 			}
 			return away, c.whyWithhold()
 		},

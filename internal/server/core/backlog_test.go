@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/operator/health"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -108,6 +109,26 @@ func TestACoreThatIsRemovedWhileItRefillsSaysSo(t *testing.T) {
 		c.await(2, "it says that it is removed", func(s *v1.NodeStatus) bool {
 			return strings.Contains(s.GetWaitingFor(), "removed") || strings.Contains(s.GetWaitingFor(), "revoked")
 		})
+	})
+}
+
+func TestACoreIsNotCountedAsVotingWhileItCatchesUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := withBacklog(t, 40, nothing)
+		votes := func(s *v1.NodeStatus) bool { return health.Votes(s.GetAgreement()) }
+		time.Sleep(stream.Promise / 2)
+		if votes(c.cores[2].Status()) {
+			t.Error("it counts while the others commit")
+		}
+		last := c.cores[0].Status().GetLastIndex()
+		c.stop(1)
+		c.await(2, "it is level", func(s *v1.NodeStatus) bool {
+			if s.GetLastIndex() < last && (votes(s) || isReady(s)) {
+				t.Fatalf("at index %d of %d it votes (%v), or is ready (%v)", s.GetLastIndex(), last, votes(s), isReady(s))
+			}
+			return s.GetLastIndex() >= last
+		})
+		c.await(2, "it votes", votes)
 	})
 }
 

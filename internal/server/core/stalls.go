@@ -41,13 +41,23 @@ func (s *stalls) note(v *paxos.View) {
 	s.batches.note(v.Now, v.Me().Closed, v.Me().Have[v.Self])
 }
 
-// why returns "" if all work moves.
-func (s *stalls) why() string {
+const catchingUp = "catching up with the other cores"
+
+// isBehind reports whether this core lacks too much of the log to add a vote soon.
+func isBehind(v *paxos.View) bool { return v.Me().Opinion.Parent != 0 || v.Lag > 2*lostFor }
+
+// whyStalled returns "" if all work moves.
+func (c *Core) whyStalled(v *paxos.View) string {
+	s := &c.standing.stalls
 	switch {
 	case s.hung:
 		return "the disk hangs or is far too slow: a write has waited for over 2 s, and the core's votes wait with it; check the disk"
-	case s.slots.stalled || s.batches.stalled:
-		return "commands have waited for over 2 s with none decided; check the other cores' disks, and the links between the cores"
+	case isBehind(v):
+		return catchingUp
+	case !s.slots.stalled && !s.batches.stalled:
+		return ""
+	case v.Missed() != 0:
+		return "commits wait for cores that are catching up: " + c.list(v.Missed()) + "; to end that sooner, bring back a core that is down"
 	}
-	return ""
+	return "commands have waited for over 2 s with none decided; check the other cores' disks, and the links between the cores"
 }

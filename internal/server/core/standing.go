@@ -85,7 +85,7 @@ func (c *Core) review() {
 	default:
 		c.intake.SetState(intake.Serving)
 	}
-	if s.waiting = cmp.Or(away, refusal, s.stalls.why()); s.waiting == "" {
+	if s.waiting = cmp.Or(away, refusal, c.whyStalled(v)); s.waiting == "" {
 		s.readyAt = v.Now
 	}
 	if s.waiting != s.logged && (s.waiting == "" || v.Now-s.readyAt > logAfter) {
@@ -133,8 +133,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 			c.list(v.Me().Opinion.Gone), spareAdvice)
 	// While nothing is decided, clients are better off here, where the blocks that
 	// come may answer them.
-	case v.Deciding() && (c.machine.Transferring() || v.Lag > 2*lostFor):
-		return "catching up with the other cores"
+	case v.Deciding() && isBehind(v):
+		return catchingUp
 	case v.Backlog >= 1:
 		return "the disk does not keep up with the log"
 	default:
