@@ -78,13 +78,15 @@ type Relay struct {
 	machine  *gossip.Machine
 	timer    *time.Timer
 	timerDue time.Duration
-	links    map[gossip.Conn]*link
-	cursors  map[gossip.Reader]*cursor
-	skippers []*cursor         // those that have keys
-	stalls   map[uint64]*stall // by index
-	lastID   uint64            // of a connection or reader
-	joins    [sharedJoins]joined
-	foremost *link // the first that was given a piece since the mutex was taken
+	// dazedUntil is when a node that was paused trusts its catalog again.
+	dazedUntil time.Duration
+	links      map[gossip.Conn]*link
+	cursors    map[gossip.Reader]*cursor
+	skippers   []*cursor         // those that have keys
+	stalls     map[uint64]*stall // by index
+	lastID     uint64            // of a connection or reader
+	joins      [sharedJoins]joined
+	foremost   *link // the first that was given a piece since the mutex was taken
 
 	epoch     stream.Epoch  // zero until known
 	branch    stream.Branch // the newest of this epoch
@@ -199,7 +201,9 @@ func (r *Relay) SetSeeds(seeds []string) {
 // lock takes the mutex and returns the time for the machine.
 func (r *Relay) lock() time.Duration {
 	r.mu.Lock()
-	return time.Since(r.started)
+	now := time.Since(r.started)
+	r.notePause(now)
+	return now
 }
 
 // unlock follows the machine's deadline, and frees the mutex. While the stream

@@ -61,12 +61,31 @@ func (r *Relay) OfferCatalog(catalog stream.Catalog, outdated bool) {
 	}
 }
 
+// SetCatalogVersion tells a core's relay the latest that is decided. The catalog follows only once the core's disk has it.
+func (r *Relay) SetCatalogVersion(version uint64) { r.source.catalogVersion.Store(version) }
+
+func (r *Relay) offerLags() bool {
+	return r.source != nil && r.offer.Version < r.source.catalogVersion.Load()
+}
+
+func (r *Relay) offerIsStale(now time.Duration) bool {
+	unvouched := r.source == nil && (!r.offer.vouched || now-r.offer.heardAt > stream.Promise)
+	return r.outOfTouch(now) || unvouched || r.offerLags() || now < r.dazedUntil
+}
+
+// notePause goes by the relay's timer. A node that resumes first hears its own ticks, or those that lay in its sockets.
+func (r *Relay) notePause(now time.Duration) {
+	if now-r.timerDue > stream.Promise {
+		r.dazedUntil = now + stream.Promise
+	}
+}
+
 // Line waits until the node knows an application's snapshots, and returns them, newest first.
 func (r *Relay) Line(ctx context.Context, application string) (_ []subscribe.Snapshot, stale bool, _ error) {
 	for {
 		now := r.lock()
 		offer, epoch, closed := r.offer, r.epoch, r.closed
-		stale = r.outOfTouch(now) || r.source == nil && (!offer.vouched || now-offer.heardAt > stream.Promise)
+		stale = r.offerIsStale(now)
 		r.unlock()
 		if closed {
 			return nil, false, subscribe.ErrClosed

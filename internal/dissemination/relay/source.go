@@ -77,6 +77,8 @@ type source struct {
 
 	// trimmedBefore is what SetTrimmed was last told.
 	trimmedBefore atomic.Uint64
+	// catalogVersion is what SetCatalogVersion was last told.
+	catalogVersion atomic.Uint64
 
 	// lastSigned is the newest live block. Only step uses it.
 	lastSigned *stream.Signed

@@ -59,7 +59,7 @@ func (s *source) tick(now time.Duration) {
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
 	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{
 		Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Branch: r.branch,
-		Catalog: r.offer.Catalog, CatalogPending: r.offer.outdated, Lost: r.lost(), Trim: r.trim,
+		Catalog: r.offer.Catalog, CatalogPending: r.offer.outdated || r.offerLags(), Lost: r.lost(), Trim: r.trim,
 		Format: s.history.Last().Format,
 	}))
 }

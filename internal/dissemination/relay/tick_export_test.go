@@ -1,9 +1,20 @@
 package relay
 
-import "tidewater.example/tidewater/internal/stream"
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
 
 // TickIn returns the tick in a frame, or nil.
 func TickIn(frame []byte) *stream.Tick {
 	f, _ := parseFrame(frame)
 	return f.tick
+}
+
+// MissDeadline makes the relay's timer overdue, as a pause of its process does.
+func (r *Relay) MissDeadline(by time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.timerDue -= by
 }

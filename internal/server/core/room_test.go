@@ -1,13 +1,16 @@
 package core_test
 
 import (
+	"context"
 	"errors"
+	"io"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -74,5 +77,32 @@ func TestACoreOnAFullDiskSaysSoAfterABlackout(t *testing.T) {
 		c.disks[2].SetCapacity(1 << 40)
 		c.awaitReady(2)
 		c.submit(c.dial(), 1, 10)
+	})
+}
+
+func TestACoreWhoseDiskHangsOffersNoWithdrawnSnapshot(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		syncs := &virtual.Gate{}
+		c.restartOn(2, heldDisk(c.disks[2], syncs))
+		c.awaitReady(2)
+		c.submitApart(c.dial(), 3)
+		c.must(c.publisher(0)("", 2, "wrong"))
+		c.awaitLines("* 2")
+		c.wantSnapshot(c.addresses[2], 2, []byte("wrong"))
+		syncs.Shut()
+		defer syncs.Open()
+		c.must(c.cores[0].Decide(c.ctx, facts.Withdraw{Index: 2}))
+		time.Sleep(subscribe.OfferLapses)
+		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+		defer cancel()
+		reader := c.subscriber(c.addresses[2]).FromSnapshot(func(tidewater.Snapshot, io.Reader) error {
+			return errors.New("it has served the withdrawn snapshot")
+		})
+		for _, err := range reader.Subscribe(ctx, tidewater.Position{}) {
+			if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatal(err)
+			}
+		}
 	})
 }

@@ -76,6 +76,7 @@ func (c *Core) review() {
 	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
 	c.relay.SetLive(s.live)
 	c.relay.Withhold(c.whyWithhold())
+	c.relay.SetCatalogVersion(c.seq.Docket().State.LinesChangedIn)
 	c.relay.SetTrimmed(c.trim.Index())
 	switch {
 	case away != "":

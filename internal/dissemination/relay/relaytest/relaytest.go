@@ -294,3 +294,6 @@ func (h *history) Epoch() stream.Epoch {
 	defer h.mu.Unlock()
 	return h.epoch
 }
+
+// First returns the first source's relay.
+func (c *Cores) First() *relay.Relay { return c.sources[0].relay }
