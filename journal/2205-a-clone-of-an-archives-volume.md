@@ -12,4 +12,4 @@ miss a cloned machine. What does hold is that the store which answered has every
 answers for nothing that it lacks. The manual says how to part a clone from its original.
 
 A second reading, by a model, holds that for a volume alone, answers could be bound to the credentials that registered the archive.
-That was not tried, so this stays open. Test, expected to fail: `TestACloneOfAnArchivesVolumeReleasesNoCommands`.
+Entry [2651](2651-a-store-knows-its-writers.md) does that.

@@ -105,6 +105,10 @@ type ReportArchive struct {
 func (ReportArchive) Kind() string { return "report archive" }
 
 func (r ReportArchive) apply(s *State, block stream.Header) Verdict {
+	if r.ID == "" {
+		s.hear(r.Problem, block)
+		return Verdict{}
+	}
 	return s.changeArchive(r.ID, r.Branch, block, func(a *Archive) {
 		if r.NextIndex <= a.Look.Expiring {
 			a.Look.Expiring = 0

@@ -232,7 +232,10 @@ func (s State) clone() (c State) {
 }
 
 // Encode returns the docket as it is stored.
-func (d Docket) Encode() []byte { return encode(d) }
+func (d Docket) Encode() []byte {
+	d.State.forgetRemarks()
+	return encode(d)
+}
 
 // Decode reads what Docket.Encode returned.
 func Decode(data []byte) (d Docket, err error) {

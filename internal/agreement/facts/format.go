@@ -15,6 +15,7 @@ func (Finalize) Kind() string { return "finalize" }
 
 func (f Finalize) apply(s *State, _ stream.Header) Verdict {
 	if f.Format > s.FormatInForce() {
+		s.forgetRemarks()
 		s.Format = f.Format
 	}
 	return Verdict{}

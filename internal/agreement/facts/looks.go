@@ -2,8 +2,10 @@ package facts
 
 // A store may lose what its writer has reported. So since format 6 a report only holds deletions back, and licenses none.
 // The cores first put on record what they would delete, and then delete what a look has since found in every archive.
+// Those looks must be of one time: a writer that arrives ends all earlier ones, and none outlasts LookLife.
 
 import (
+	"math"
 	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -14,6 +16,9 @@ const Unseen Refusal = "unseen"
 
 // UnseenText begins the text of that refusal, by which callers know it.
 const UnseenText = "nothing was trimmed: nobody has confirmed"
+
+// LookLife is how long the retentions may go by a look. The leader needs some of that to ask the fleet.
+const LookLife = 15 * stream.Promise
 
 // Inquiry is what waits for a look at the archives.
 type Inquiry struct {
@@ -32,6 +37,8 @@ type Look struct {
 	Expiring uint64 `json:"expiring,omitempty"`
 	// The store had the log's commands before NextIndex.
 	NextIndex uint64 `json:"nextIndex,omitempty"`
+	// Time is that of the block with the answer.
+	Time stream.Time `json:"time,omitempty"`
 }
 
 // Question asks whether an archive has the log's commands up to LastIndex.
@@ -88,9 +95,18 @@ func (s State) NextExpiry(before uint64, format stream.Format) uint64 {
 // forgetExpiry is for when what the retentions would delete, or what has held that back, no longer holds.
 func (s *State) forgetExpiry() {
 	s.Inquiry.Expiring, s.Inquiry.Reach = 0, ToFallback
+	s.endLooks()
+}
+
+func (s *State) endLooks() { s.endOldLooks(math.MaxUint64) }
+
+// endOldLooks has the retentions ask for them again.
+func (s *State) endOldLooks(now stream.Time) {
 	for name, a := range s.Archives {
-		a.Look.Expiring = 0
-		s.Archives[name] = a
+		if a.Look.Time.Add(LookLife) < now {
+			a.Look.Expiring = 0
+			s.Archives[name] = a
+		}
 	}
 }
 
@@ -138,6 +154,8 @@ type ConfirmArchive struct {
 	Look Look   `json:"look"`
 	// Branch is that whose commands were looked for.
 	Branch uint64 `json:"branch,omitempty"`
+	// Arrives says that its writer has just started, or was away.
+	Arrives bool `json:"arrives,omitempty"`
 }
 
 // Kind implements Motion.
@@ -145,9 +163,13 @@ func (ConfirmArchive) Kind() string { return "confirm archive" }
 
 func (c ConfirmArchive) apply(s *State, block stream.Header) Verdict {
 	return s.changeArchive(c.ID, c.Branch, block, func(a *Archive) {
+		if s.endOldLooks(block.Time); c.Arrives {
+			s.endLooks()
+		}
 		if a.Look.AskedIn < c.Look.AskedIn && c.Look.AskedIn <= s.Inquiry.AskedIn {
 			a.Look = c.Look
 		}
 		a.Look.Expiring = min(c.Look.Expiring, s.expiring(), lastBefore(c.Look.NextIndex))
+		a.Look.Time = block.Time
 	})
 }

@@ -85,6 +85,7 @@ func (e Expire) apply(s *State, block stream.Header) Verdict {
 	if s.needsLooks(block.Format) && before > s.expiring() {
 		s.Inquiry.Expiring, s.Inquiry.Reach = before, e.Reach
 	}
+	s.endOldLooks(block.Time)
 	s.ExpiredBefore = max(s.ExpiredBefore, min(before, s.expirable(block.Format)))
 	s.ReleasedBefore = max(s.ReleasedBefore, s.ExpiredBefore)
 	return Verdict{}

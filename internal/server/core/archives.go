@@ -3,8 +3,11 @@ package core
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive/service"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // mountArchives returns a job for the core to run.
@@ -23,4 +26,11 @@ func (c *Core) mountArchives() func(context.Context) {
 			return away, c.whyWithhold()
 		},
 	}).Watch
+}
+
+// hasOldCore reports whether one of v0.4.0 answers. Such a core puts no question to an archive's writer.
+func (c *Core) hasOldCore(ctx context.Context) bool {
+	return slices.ContainsFunc(c.surveyCores(ctx, false, c.node.Address()).Nodes, func(n admin.Node) bool {
+		return n.Detail.GetAgreement() != nil && stream.FormatOf(n.Detail.GetReadsFormat()) < stream.Format6
+	})
 }

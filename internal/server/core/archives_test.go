@@ -17,7 +17,6 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -27,7 +26,6 @@ import (
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 func (c *cluster) remoteAs(role identity.Role) *remote.Cluster {
@@ -600,8 +598,15 @@ func TestUndoneCommandsInAnArchiveDoNotPassForThoseInTheirPlace(t *testing.T) {
 
 func (c *cluster) archiveFar(objects archive.Store) {
 	c.t.Helper()
+	c.archiveFarBeside(objects, new(archivetest.Store))
+}
+
+// archiveFarBeside runs on a machine where the other archive's location leads to a store.
+func (c *cluster) archiveFarBeside(objects, other archive.Store) {
+	c.t.Helper()
 	w := c.archiver(objects)
-	w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/far", Name: "far"}
+	open := func(string) (archive.Store, error) { return other, nil }
+	w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/far", Name: "far", Open: open}
 	_, err := w.Once(c.ctx)
 	c.must(err)
 }
@@ -622,7 +627,7 @@ func TestARetentionGoesOnThoughTwoArchivesWritersNeverRunAtOnce(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
 		c.confirmOnlyOneOf(near, far)
-		c.archiveFar(far)
+		c.archiveFarBeside(far, near)
 		c.awaitOldest(0, 6)
 	})
 }
@@ -735,29 +740,6 @@ func TestAnArchivesWriterLearnsTheListOfCores(t *testing.T) {
 	})
 }
 
-func TestNothingThatAnArchiveHasLostIsDeletedBeforeFinalize(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		c, objects := newCluster(t, 1), new(archivetest.Store)
-		c.stop(0)
-		c.disks[0].Replace(dataDir, nil)
-		c.must(store.FormatIn(stream.Format5, c.disks[0], dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Cores: 1}, 0))
-		c.start(0)
-		c.archiveOnce(objects)
-		earlier := objects.Objects()
-		c.submitApart(c.dial(), 3)
-		c.archiveOnce(objects)
-		objects.SetObjects(earlier)
-		if c.trimBeside(objects, 3) == nil {
-			t.Fatal("a trim that has seen the loss has gone on")
-		}
-		if c.trim(3, true) == nil {
-			failure = errors.New("the cores have trimmed what the registered archive no longer has")
-		}
-	})
-	knownbug.Always(t, "Until `finalize`, the cores can delete what an archive's store has lost", failure)
-}
-
 func TestAWriterFindsReplacedSnapshotsThatItsOwnCoreLacks(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
@@ -799,52 +781,4 @@ func TestATrimWaitsForAWriterWhoseStoreIsSlow(t *testing.T) {
 		defer objects.Before(nil)
 		c.must(c.trimBeside(new(archivetest.Store), 3))
 	})
-}
-
-// wrongExpiry is for a cluster whose registered archive lacks its first command.
-func (c *cluster) wrongExpiry() error {
-	time.Sleep(5 * time.Second)
-	if c.cores[0].Status().GetOldestIndex() > 1 {
-		return errors.New("the retention has deleted what a registered archive lacks")
-	}
-	return nil
-}
-
-func TestNoOldLookAtOneOfTwoArchivesLicensesADeletion(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
-		c.confirmOnlyOneOf(near, far)
-		near.SetObjects(nil)
-		c.archiveFar(far)
-		failure = c.wrongExpiry()
-	})
-	knownbug.Always(t, "A retention can delete what one of two archives has lost", failure)
-}
-
-// clone is a store that has the stamps of another.
-type clone struct {
-	archive.Store
-	original archive.Store
-}
-
-func (c clone) Stamp(ctx context.Context, name string) (string, error) {
-	return c.original.Stamp(ctx, name)
-}
-
-func TestACloneOfAnArchivesVolumeReleasesNoCommands(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		c, original := newCluster(t, 1), new(archivetest.Store)
-		c.archiveOnce(original)
-		c.submitApart(c.dial(), 6)
-		c.retainOnAll(store.Retention{Age: 2 * time.Second})
-		time.Sleep(30 * time.Second)
-		writer := c.archiver(clone{copyOf(original), original})
-		cores := remote.New(c.ctx, c.authority.Credentials(identity.Operator, "other"), c.net, c.addresses)
-		writer.Source, writer.Registry = cores, &remote.Registry{Cluster: cores, Location: "s3://history"}
-		_, _ = writer.Once(c.ctx) // It may refuse.
-		failure = c.wrongExpiry()
-	})
-	knownbug.Always(t, "A clone of an archive's volume passes for the original", failure)
 }

@@ -77,6 +77,10 @@ func (b *bed) Confirm(context.Context, facts.Question, archive.Finding) error {
 	return errors.New("nothing was asked")
 }
 
+func (*bed) Caller() string { return "writer" }
+
+func (*bed) ConfirmOthers(context.Context, string) error { return nil }
+
 func (b *bed) NoteCopies(context.Context, string, []stream.Snapshot) error {
 	return errors.New("none was replaced")
 }

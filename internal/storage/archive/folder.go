@@ -117,3 +117,13 @@ func (f Folder) tidy() error {
 		return nil
 	})
 }
+
+// Host implements Store. It is empty on a system without a machine id, such as a container, whose name does not last.
+func (Folder) Host() (string, error) {
+	id, err := os.ReadFile("/etc/machine-id")
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(id) == 0) {
+		return "", nil
+	}
+	name, nameErr := os.Hostname()
+	return string(id) + name, errors.Join(err, nameErr)
+}

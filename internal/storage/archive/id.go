@@ -112,11 +112,13 @@ func (w *Writer) identify(ctx context.Context) error {
 // Marking says where the marks in a store place an id.
 type Marking uint8
 
-// Writers of v0.4.0 leave an archive Unmarked.
+// Writers of v0.4.0 leave an archive Unmarked. One that is MarkedByOthers seems to be in its place, but has never had a
+// writer with this host or these credentials.
 const (
 	Unmarked Marking = iota
 	MarkedHere
 	MarkedElsewhere
+	MarkedByOthers
 )
 
 // place is how a store stands to an id.
@@ -124,6 +126,8 @@ type place struct {
 	Marking
 	// mark is the name of the object that ties the two.
 	mark string
+	// missing has the marks that it takes to be MarkedHere, in the order to store them.
+	missing []string
 }
 
 func (w *Writer) placeOf(ctx context.Context, id string) (place, error) {
@@ -135,10 +139,18 @@ func (w *Writer) placeOf(ctx context.Context, id string) (place, error) {
 	marks, err := listAll(ctx, w.Store, placesFolder, func(name string) (string, bool) {
 		return placesFolder + "/" + name, strings.HasPrefix(name, id+"_")
 	})
-	if slices.Contains(marks, p.mark) {
+	if err == nil {
+		p.missing, err = w.missingMarks(ctx, id)
+	}
+	switch {
+	case !slices.Contains(marks, p.mark):
+		if p.missing = append(p.missing, p.mark); len(marks) > 0 {
+			p.Marking = MarkedElsewhere
+		}
+	case len(p.missing) > 0:
+		p.Marking = MarkedByOthers
+	default:
 		p.Marking = MarkedHere
-	} else if len(marks) > 0 {
-		p.Marking = MarkedElsewhere
 	}
 	return p, err
 }
@@ -152,9 +164,7 @@ func (w *Writer) admit(ctx context.Context, id string) (string, error) {
 	switch claimed, err := w.Registry.Admit(ctx, id, place.Marking); {
 	case err == nil:
 		w.claimed.Store(claimed)
-		if place.Marking != MarkedHere {
-			w.unmarked = place.mark
-		}
+		w.unmarked = place.missing
 		_ = w.markPlace(ctx) // A full store must first be freed. No report comes before the mark.
 		return id, nil
 	case !errors.Is(err, ErrMoved):
@@ -169,14 +179,13 @@ func (w *Writer) admit(ctx context.Context, id string) (string, error) {
 	return w.admit(ctx, next)
 }
 
-func (w *Writer) markPlace(ctx context.Context) (err error) {
-	if w.unmarked != "" {
-		err = put(ctx, w.Store, w.unmarked, nil)
+func (w *Writer) markPlace(ctx context.Context) error {
+	for ; len(w.unmarked) > 0; w.unmarked = w.unmarked[1:] {
+		if err := put(ctx, w.Store, w.unmarked[0], nil); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		w.unmarked = ""
-	}
-	return err
+	return nil
 }
 
 func idObject(id string) []byte { return []byte(idPrefix + id + "\n") }
@@ -185,7 +194,7 @@ func (w *Writer) create(ctx context.Context) (id string, _ error) {
 	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
 		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
 		own := isEpoch ||
-			slices.Contains([]string{idName, revocationsFolder, sightingsFolder, placesFolder, undoneFolder, spansFolder}, name)
+			slices.Contains([]string{idName, revocationsFolder, sightingsFolder, placesFolder, writersFolder, undoneFolder, spansFolder}, name)
 		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
 	})
 	if len(foreign) > 0 {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 )
@@ -16,6 +17,8 @@ type Finding struct {
 	ID string
 	// Epoch and Branch are the log's.
 	Epoch, Branch, NextIndex uint64
+	// Arrives is as in facts.ConfirmArchive.
+	Arrives bool
 }
 
 // Look finds how many of a source's commands, up to an index, a store has. It fails unless that holds the archive with
@@ -28,7 +31,7 @@ func Look(ctx context.Context, store Store, id string, source Source, lastIndex 
 func CheckPlace(ctx context.Context, store Store, id string) error {
 	place, err := (&Writer{Store: store}).placeOf(ctx, id)
 	if err == nil && place.Marking != MarkedHere {
-		err = fmt.Errorf("%s holds a copy of the archive, which no writer has registered", store)
+		err = fmt.Errorf("%s may be a copy of the archive: no writer has registered it from here", store)
 	}
 	return err
 }
@@ -39,14 +42,33 @@ func (w *Writer) answer(ctx context.Context) error {
 		return nil
 	}
 	standing, err := w.Registry.Standing(ctx, w.id)
-	if err != nil || standing.Question == (facts.Question{}) {
-		return err
-	}
-	found, err := w.look(ctx, standing.Question.LastIndex)
 	if err != nil {
 		return err
 	}
-	return w.Registry.Confirm(ctx, standing.Question, found)
+	if standing.Question != (facts.Question{}) {
+		wasAway := time.Since(w.answeredAt) > 2*noteEvery
+		found, err := w.look(ctx, standing.Question.LastIndex)
+		if err != nil {
+			return err
+		}
+		found.Arrives = wasAway
+		if err := w.Registry.Confirm(ctx, standing.Question, found); err != nil {
+			return err
+		}
+	}
+	w.answeredAt = time.Now()
+	return nil
+}
+
+// answerForAll is for a single run, whose look will not count when another archive's writer comes.
+func (w *Writer) answerForAll(ctx context.Context) error {
+	if err := w.answer(ctx); err != nil || w.Registry == nil {
+		return err
+	}
+	if err := w.Registry.ConfirmOthers(ctx, w.id); err != nil {
+		w.logger().Info("the cores' retention needs a writer with --follow for another archive", "cause", err)
+	}
+	return w.answer(ctx) // An earlier run's look may have ended only now.
 }
 
 func (w *Writer) look(ctx context.Context, lastIndex uint64) (Finding, error) {
@@ -57,7 +79,7 @@ func (w *Writer) look(ctx context.Context, lastIndex uint64) (Finding, error) {
 	if err != nil {
 		return Finding{}, err
 	}
-	found := Finding{w.id, manifest.Charter.Epoch.Number, head.Last.Branch.Number, head.Oldest.FirstIndex}
+	found := Finding{ID: w.id, Epoch: manifest.Charter.Epoch.Number, Branch: head.Last.Branch.Number, NextIndex: head.Oldest.FirstIndex}
 	e, err := (&Archive{store: w.Store}).openEpoch(ctx, manifest.folder())
 	if isMissing(err) { // No writer has run since a restore.
 		return found, nil

@@ -18,6 +18,8 @@ type Store interface {
 	Get(ctx context.Context, name string) (content io.ReadCloser, size int64, _ error)
 	// Stamp returns a text that stays the same while an object does, and that a copy of the object does not have.
 	Stamp(ctx context.Context, name string) (string, error)
+	// Host returns a text that tells the machine or server which has the store from one which has a clone of it.
+	Host() (string, error)
 	// List yields the last parts of the names of what lies directly in a folder, which may be "" or missing.
 	// Objects come in order, and so do folders.
 	List(ctx context.Context, folder string) iter.Seq2[string, error]

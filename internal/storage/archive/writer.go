@@ -54,13 +54,17 @@ type Writer struct {
 
 	// id is the archive's, once the Registry has admitted it.
 	id string
-	// unmarked is the name of the mark of its place, until that is stored.
-	unmarked string
+	// unmarked has the names of the marks of its place, until those are stored.
+	unmarked []string
+	// answeredAt is when the writer last left no question of the cluster open.
+	answeredAt time.Time
 	claim
 }
 
 // Registry is a cluster's record of its archives.
 type Registry interface {
+	// Caller returns the name in the writer's credentials.
+	Caller() string
 	// Admit is told the id of the archive, or none before one is made, and where that is marked.
 	// It may refuse, or return ErrMoved. It returns the index before which the cluster takes the archive to have all.
 	Admit(ctx context.Context, id string, marking Marking) (claimed uint64, _ error)
@@ -70,6 +74,8 @@ type Registry interface {
 	Standing(ctx context.Context, id string) (Standing, error)
 	// Confirm answers a question with what a look has found since.
 	Confirm(ctx context.Context, q facts.Question, found Finding) error
+	// ConfirmOthers answers for the archives beside one, as far as their stores can be read from here.
+	ConfirmOthers(ctx context.Context, id string) error
 	// NoteCopies says that an archive has some of a Head's replaced snapshots.
 	NoteCopies(ctx context.Context, id string, copied []stream.Snapshot) error
 }
@@ -187,7 +193,7 @@ func (s *session) once(ctx context.Context) error {
 	}
 	problem = errors.Join(s.survey(ctx), s.storeCheckpoint(ctx, s.head.Last.Number), problem)
 	if err = s.noteProgress(ctx, textOf(problem)); err == nil {
-		err = s.answer(ctx)
+		err = s.answerForAll(ctx)
 	}
 	if err != nil || problem != nil {
 		return s.makeRoom(ctx, cmp.Or(problem, err))

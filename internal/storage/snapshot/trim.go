@@ -60,7 +60,7 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 
 // decideTrim has the registered archives looked at first, if the trim needs that.
 func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
-	err := decideAsSeen(ctx, k, motion)
+	err := k.proposeTrim(ctx, motion)
 	if !isUnseen(err) {
 		return err
 	}
@@ -73,7 +73,7 @@ func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
 			return err
 		}
 	}
-	if err = decideAsSeen(ctx, k, motion); isUnseen(err) {
+	if err = k.proposeTrim(ctx, motion); isUnseen(err) {
 		k.mu.Lock()
 		k.unanswered, k.unansweredAt = motion, k.now()
 		k.mu.Unlock()
@@ -94,7 +94,12 @@ func (k *Keeper) inquire(ctx context.Context, before uint64) (askedIn uint64, _ 
 	if last.Before == before && since < repeatWithin {
 		return last.AskedIn, nil
 	}
-	err := k.decide(ctx, facts.Inquire{Before: before})
+	state := k.state()
+	var question facts.Motion = facts.Inquire{Before: before}
+	if state.TakesRemarks() {
+		question = facts.Remark{Inquire: &facts.Inquire{Before: before}}.Motion()
+	}
+	err := k.decide(ctx, question)
 	return k.state().Inquiry.AskedIn, err
 }
 
@@ -122,6 +127,7 @@ func (k *Keeper) retain(ctx context.Context) {
 	survey := k.Survey()
 	// A core that refills proposes nothing, nor does one of v0.4.0. So the leader acts for those, once they are low.
 	survey.Tight = k.Tight != nil && (k.Tight() && k.Away() == "" || survey.Leading && survey.AnyLow)
+	survey.ByRemark = k.retainsByRemark(ctx, survey)
 	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, k.Tasks.Now())
 	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
 	if k.Hold != nil && survey.AsksSubscriptions(plan) {
@@ -132,8 +138,14 @@ func (k *Keeper) retain(ctx context.Context) {
 	k.mu.Unlock()
 	k.noteTrimming(errors.Join(staleErr, err, k.applyTrim(), k.follower.Anticipate(survey)))
 	k.advise(survey, plan)
-	if plan.Motion != nil && k.awaitInheritance(ctx) == nil {
-		_ = k.decide(ctx, plan.Motion) // The next round goes by the facts.
+	if plan.Motion == nil || k.awaitInheritance(ctx) != nil {
+		return
+	}
+	// Whatever the verdict, the next round goes by the facts.
+	if expire, expires := plan.Motion.(facts.Expire); expires && survey.ByRemark {
+		_ = k.expireByRemark(ctx, expire)
+	} else {
+		_ = k.decide(ctx, plan.Motion)
 	}
 }
 
@@ -144,7 +156,7 @@ func (k *Keeper) limitToSubscriptions(ctx context.Context, plan trim.Plan) trim.
 		plan.Motion, plan.Subscriptions = nil, k.plan.Subscriptions
 		return plan
 	}
-	plan = plan.Limit(k.Hold(ctx, k.state()), k.Log, k.state())
+	plan = plan.Limit(k.Hold(ctx, k.state()), k.state())
 	rest := min(askRestRatio*(k.now()-began), longestAskRest)
 	if plan.Subscriptions != "" {
 		rest = max(rest, stream.Promise)

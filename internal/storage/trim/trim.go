@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // Survey is what a core has heard of all cores. It shares nothing with the machine.
@@ -35,6 +36,8 @@ type Survey struct {
 	// Tight is for the caller to set. It says that this core's disk will soon be low. The core then proposes
 	// the retentions' step itself, and keeps nothing beyond them for resends or subscriptions.
 	Tight bool
+	// ByRemark is for the caller to set too. It says that the core asks for looks at the archives although format 5 is in force.
+	ByRemark bool
 	// AnyLow says that some core that is not silent, perhaps a learner, is short of space.
 	AnyLow bool
 	// Silent are the cores that are no longer waited for.
@@ -82,6 +85,9 @@ type Plan struct {
 	Lines  []string
 	// Subscriptions names some that hold it back.
 	Subscriptions string
+
+	// format is that whose rules for archives it follows.
+	format stream.Format
 }
 
 // Floor is facts.State.Floor, and whatever else holds back a trim that the facts do not know of.
@@ -100,7 +106,10 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 			before, plan.Lines = floor, lines
 		}
 	}
-	before = state.NextExpiry(before, log.Last().Format)
+	if plan.format = log.Last().Format; s.ByRemark {
+		plan.format = stream.Format6
+	}
+	before = state.NextExpiry(before, plan.format)
 	// The leader cannot see how old or large another core's leftover is, so that core proposes too.
 	proposes := s.Leading || s.Tight || s.Keeps[s.Self].Leftover.First > 0
 	switch {
@@ -127,13 +136,13 @@ func (s Survey) AsksSubscriptions(p Plan) bool {
 }
 
 // Limit returns the plan that keeps what the subscriptions need.
-func (p Plan) Limit(h Hold, log *store.Log, state facts.State) Plan {
+func (p Plan) Limit(h Hold, state facts.State) Plan {
 	expire, expires := p.Motion.(facts.Expire)
 	if !expires || expire.Before <= h.Floor {
 		return p
 	}
 	p.Motion, p.Subscriptions = nil, h.Names
-	if expire.Before = state.NextExpiry(h.Floor, log.Last().Format); expire.Before > 0 {
+	if expire.Before = state.NextExpiry(h.Floor, p.format); expire.Before > 0 {
 		p.Motion = expire
 	}
 	return p

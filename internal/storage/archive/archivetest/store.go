@@ -98,6 +98,9 @@ func (s *Store) Get(_ context.Context, name string) (io.ReadCloser, int64, error
 // Stamp implements archive.Store.
 func (s *Store) Stamp(context.Context, string) (string, error) { return fmt.Sprintf("%p", s), nil }
 
+// Host implements archive.Store.
+func (*Store) Host() (string, error) { return "", nil }
+
 // List implements archive.Store.
 func (s *Store) List(_ context.Context, folder string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {

@@ -9,6 +9,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -22,10 +23,15 @@ type Registry struct {
 	Location string
 	// Name, unless empty, is that under which Admit registers the archive.
 	Name string
+	// Open, unless nil, returns the store at another archive's location.
+	Open func(location string) (archive.Store, error)
 
 	// epoch and branch are those of the last report.
 	epoch, branch uint64
 }
+
+// Caller implements archive.Registry.
+func (r *Registry) Caller() string { return identity.FoldName(r.Cluster.credentials.Self().Name) }
 
 // Admit implements archive.Registry. It refuses to let another archive, such as a bare mount point or a copy, stand
 // in for a registered one.
@@ -45,11 +51,8 @@ func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking
 	}
 	moved := copied || (own != nil && own.GetLocation() != r.Location)
 	switch {
-	case moved && own != nil && own.GetName() != r.Name:
-		return 0, refuse("this archive was moved or copied from the one that is registered at %s. If it has moved, give "+
-			"--register %s. If it is a copy, first delete its object 'archive'", own.GetLocation(), own.GetName())
-	case moved && own != nil && len(registered) >= facts.MaxArchives:
-		return 0, refuse("a move needs room for one more registered archive; first release another")
+	case own != nil && (moved || marking == archive.MarkedByOthers):
+		return 0, r.judgeMove(own, moved, len(registered))
 	case own == nil && meant != nil && !archive.Succeeds(id, meant.GetId()):
 		return 0, r.refuseStandIn(id, meant)
 	case own == nil && meant != nil && r.Name == "":
@@ -60,6 +63,23 @@ func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking
 		return own.GetNextIndex(), nil
 	default:
 		return own.GetNextIndex(), r.register(ctx, id, registered, own == nil && meant != nil)
+	}
+}
+
+// judgeMove returns ErrMoved, or a refusal, for a registered archive that has surely moved, or may be a clone.
+func (r *Registry) judgeMove(own *v1.Archive, surely bool, registered int) error {
+	switch {
+	case own.GetName() != r.Name && surely:
+		return refuse("this archive was moved or copied from the one that is registered at %s. If it has moved, give "+
+			"--register %s. If it is a copy, first delete its object 'archive'", own.GetLocation(), own.GetName())
+	case own.GetName() != r.Name:
+		return refuse("the archive %s has had no writer with this machine, server or name, so this may be a clone of it. If it is "+
+			"the archive itself, give --register %[1]s once. If it is a clone, delete its object 'archive' and use another path",
+			own.GetName())
+	case registered >= facts.MaxArchives:
+		return refuse("a move needs room for one more registered archive; first release another")
+	default:
+		return archive.ErrMoved
 	}
 }
 

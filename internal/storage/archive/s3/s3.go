@@ -181,6 +181,8 @@ func (b *bucket) Stamp(ctx context.Context, name string) (string, error) {
 	return info.LastModified.UTC().String(), content.Close()
 }
 
+func (b *bucket) Host() (string, error) { return b.client.EndpointURL().Host, nil }
+
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	return b.explain(name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
 }

@@ -60,12 +60,16 @@ func (s *Service) ReportArchive(ctx context.Context, r *connect.Request[v1.Repor
 // ConfirmArchive implements ArchiveService.
 func (s *Service) ConfirmArchive(ctx context.Context, r *connect.Request[v1.ConfirmArchiveRequest],
 ) (*connect.Response[v1.ConfirmArchiveResponse], error) {
-	if s.core.Log.Last().Format < stream.Format6 || r.Msg.GetEpoch() != s.core.Log.Charter().Epoch.Number {
+	if r.Msg.GetEpoch() != s.core.Log.Charter().Epoch.Number {
 		return nil, toConnect(errors.New("this core's log has no such question"))
 	}
 	q := r.Msg.GetQuestion()
 	look := facts.Look{AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex(), NextIndex: r.Msg.GetNextIndex()}
-	motion := facts.ConfirmArchive{ID: r.Msg.GetId(), Look: look, Branch: r.Msg.GetBranch()}
+	answer := facts.ConfirmArchive{ID: r.Msg.GetId(), Look: look, Branch: r.Msg.GetBranch(), Arrives: r.Msg.GetArrives()}
+	var motion facts.Motion = answer
+	if s.core.Log.Last().Format < stream.Format6 {
+		motion = facts.Remark{Confirm: &answer}.Motion()
+	}
 	return respond(&v1.ConfirmArchiveResponse{}, s.decide(ctx, motion))
 }
 

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -20,8 +21,8 @@ const (
 
 // watched is the archives' part of a core's status. Nobody changes it once it is made.
 type watched struct {
-	archives []*v1.Archive
-	warnings []string
+	archives        []*v1.Archive
+	warnings, notes []string
 }
 
 // Watch keeps the status up to date, so that asking for it reads no disk.
@@ -77,6 +78,10 @@ func (s *Service) measure(state facts.State) *watched {
 				"all that it lacks until their disks are full; check 'tidewater archive --follow' and %s, "+
 				"or run 'tidewater archives release %[1]s'", name, a.Location))
 		}
+		if q := state.QuestionFor(a); len(state.Archives) > 1 && q.Expiring > 0 && a.Look.Time.Add(behindAfter) < s.core.Log.Last().Time {
+			w.notes = append(w.notes, fmt.Sprintf("the retention waits for a look at the archive %s, together with the others; "+
+				"run all writers but one with --follow, or run one where it can read every archive", name))
+		}
 		if a.Problem != "" {
 			w.warnings = append(w.warnings, fmt.Sprintf("the writer of the archive %s says: %s", name, a.Problem))
 		}
@@ -100,4 +105,5 @@ func (s *Service) ageOf(index uint64) time.Duration {
 func (s *Service) describe(status *v1.NodeStatus) {
 	w := s.watched.Load()
 	status.Agreement.Archives, status.Warnings = w.archives, append(status.Warnings, w.warnings...)
+	status.Agreement.RetentionNotes = slices.Concat(status.Agreement.RetentionNotes, w.notes)
 }

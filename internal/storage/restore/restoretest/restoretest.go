@@ -149,3 +149,6 @@ func (o Objects) Delete(_ context.Context, name string) error {
 
 // Stamp implements archive.Store. No backup is registered, so none needs one.
 func (Objects) Stamp(context.Context, string) (string, error) { return "", errors.ErrUnsupported }
+
+// Host implements archive.Store.
+func (Objects) Host() (string, error) { return "", errors.ErrUnsupported }
