@@ -95,7 +95,7 @@ func TestARepeatedRemovalRevokesWhatWasIssuedMeanwhile(t *testing.T) {
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
 	succeeds(t, "", "cores", "add", "new", "127.0.0.1:1", "--dir", d.dir)
 	succeeds(t, "", "cores", "remove", "new", "--dir", d.dir)
-	succeeds(t, "", "cores", "replace", "new", "127.0.0.1:1", "--authority", d.dir)
+	succeeds(t, "", "issue", "--renew", "core", "new", "--authority", d.dir)
 	succeeds(t, "", "cores", "remove", "new", "--dir", d.dir)
 	fails(t, "no node answered", "", "status", "--credentials", devcluster.CredentialsFile(d.dir, "new"), "--cores", d.nodes[0].Address())
 }

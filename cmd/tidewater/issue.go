@@ -133,16 +133,12 @@ func (c *issueCommand) issue(ctx context.Context, folder *admin.Folder, request 
 			return fmt.Errorf("%s has the role %s; choose another name, or add --renew, which revokes its earlier file", name, folder.LastRole(name))
 		}
 	}
-	if err := folder.Issue(request, names, c.Renew); err != nil || len(narrowed) == 0 {
-		return err
+	revoked, err := folder.IssueAndNarrow(request, names, c.Renew, narrowed)
+	if len(revoked) > 0 {
+		fmt.Fprintf(os.Stderr, "The earlier files of %s may have more rights, and are revoked. Install the new ones now, and then "+
+			"run tidewater revoke with no name, which tells the cluster.\n", strings.Join(revoked, " "))
 	}
-	list := strings.Join(narrowed, " ")
-	if err := folder.RevokeEarlier(narrowed); err != nil {
-		return fmt.Errorf("the earlier files keep their rights: %w; run tidewater revoke --keep-latest %s", err, list)
-	}
-	fmt.Fprintf(os.Stderr, "The earlier files of %s may have more rights, and are revoked. Install the new ones now, and then "+
-		"run tidewater revoke with no name, which tells the cluster.\n", list)
-	return nil
+	return err
 }
 
 // findMachines has the new key of a core made for the machine that runs it.

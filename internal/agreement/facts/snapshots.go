@@ -276,6 +276,7 @@ func (w Withdraw) apply(s *State, block stream.Header) Verdict {
 		return refuse(NotFound, "%s has none at index %d", LineName(w.Application), w.Index)
 	}
 	s.void(line.At(w.Index))
+	s.holdForArchives(line.At(w.Index), block)
 	return s.setLine(w.Application, slices.DeleteFunc(line, func(kept Snapshot) bool { return kept.Index == w.Index }), block)
 }
 
@@ -292,6 +293,9 @@ func (r Retire) apply(s *State, block stream.Header) Verdict {
 		return refuse(NotFound, "%s does not exist", LineName(r.Application))
 	}
 	s.void(s.Lines[r.Application]...)
+	for _, retired := range slices.Backward(s.Lines[r.Application]) {
+		s.holdForArchives(retired, block)
+	}
 	delete(s.Lines, r.Application)
 	s.LinesChangedIn = block.Number
 	return Verdict{}

@@ -16,6 +16,8 @@ type stock struct {
 	// removals counts those that this process has heard of, and reread is nil, or as given to AwaitRereads.
 	removals uint64
 	reread   func() uint64
+	// unmeasured is as given to SetUnmeasured.
+	unmeasured bool
 }
 
 // SetDisk reports the state of the core's disk. Fetching and Stocked are ignored.
@@ -23,6 +25,12 @@ func (n *Node) SetDisk(d Disk) {
 	n.me.Disk = d
 	n.takeStock()
 }
+
+// CatchingUp reports whether the core has yet to store what the others have, so that its disk may fill at once.
+func (n *Node) CatchingUp() bool { return !n.me.Sure || n.me.Opinion.Parent != 0 }
+
+// SetUnmeasured says whether the core was CatchingUp when its disk was last measured. A learner is not level until it was not.
+func (n *Node) SetUnmeasured(unmeasured bool) { n.stock.unmeasured = unmeasured }
 
 // CountSnapshots keeps the core from being level while it owes a snapshot. Poll asks owes, which must not block.
 func (n *Node) CountSnapshots(owes func(facts.Snapshot) bool) { n.stock.owes = owes }
@@ -56,5 +64,6 @@ func (n *Node) takeStock() {
 		stocked = stocked && (s.owes == nil || !slices.ContainsFunc(line, s.owes))
 	}
 	filling := n.Filling()
-	n.me.Disk.Stocked, n.me.Disk.Fetching = stocked, !stocked || filling || unread
+	mayBeLow := s.unmeasured && n.view.Learners.Has(n.view.Self)
+	n.me.Disk.Stocked, n.me.Disk.Fetching = stocked, !stocked || filling || unread || mayBeLow
 }

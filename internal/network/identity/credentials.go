@@ -38,6 +38,7 @@ type Credentials struct {
 	cert    *tls.Certificate
 	self    Peer
 	revoked map[string]Revocation // the latest for each name
+	endings int                   // how many of revoked are no holder's
 	learned []Revocation          // in the order in which they came into force
 	digests Digests               // of revoked
 	watches map[*revocationWatch]struct{}

@@ -40,6 +40,9 @@ func (r Revocation) appendPEM(b []byte) []byte {
 	return appendPEM(b, revocationBlock, append(r.statement(), r.signature...))
 }
 
+// Name returns the name, as the authority has spelled it.
+func (r Revocation) Name() string { return r.name }
+
 // PEM returns the revocation as it is stored and sent.
 func (r Revocation) PEM() []byte { return r.appendPEM(nil) }
 
@@ -96,7 +99,10 @@ func (a *Authority) Revoke(name string, upTo time.Time) (pem []byte, err error) 
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
-	r := Revocation{name: name, UpTo: upTo.UnixNano()}
+	return a.signRevocation(Revocation{name: name, UpTo: upTo.UnixNano()})
+}
+
+func (a *Authority) signRevocation(r Revocation) (pem []byte, err error) {
 	r.signature, err = ecdsa.SignASN1(rand.Reader, a.key, r.digest())
 	return r.appendPEM(nil), err
 }
@@ -136,6 +142,8 @@ func (c *Credentials) addRevocation(r Revocation) (added bool, err error) {
 	}
 	if c.digests.toggle(r); known {
 		c.digests.toggle(old)
+	} else if r.IsEnding() {
+		c.endings++
 	}
 	c.revoked[FoldName(r.name)], c.learned = r, append(c.learned, r)
 	return true, nil
@@ -181,7 +189,7 @@ func (c *Credentials) RevocationsSince(seen int) (pem []byte, next int) {
 func (c *Credentials) RevokedNames() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.revoked)
+	return len(c.revoked) - c.endings
 }
 
 // CheckRevoked returns an error if the peer's certificate is revoked.

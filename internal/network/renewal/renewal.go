@@ -14,6 +14,8 @@ import (
 	"crypto/subtle"
 	"log/slog"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,7 +44,9 @@ type Keeper struct {
 	behind           atomic.Bool
 	// compared is set once any core has told its digest.
 	compared atomic.Bool
-	saving   sync.Mutex // orders writes of the file
+	// stocked is set once the file, an operator or another core has given the core all renewals of some time.
+	stocked atomic.Bool
+	saving  sync.Mutex // orders writes of the file
 
 	mu       sync.Mutex                        // guards the fields below
 	renewals map[string][]identity.Certificate // by name, the latest of each key, the oldest key first
@@ -62,6 +66,8 @@ func Open(e *transport.Endpoint, connections *quota.Connections, dataDir string,
 		renewals: map[string][]identity.Certificate{}, holders: map[string]*identity.Credentials{self.Name: e.Credentials},
 	}
 	k.load(self.Name)
+	_, err := os.Stat(filepath.Join(dataDir, File))
+	k.stocked.Store(dataDir != "" && err == nil)
 	return k
 }
 

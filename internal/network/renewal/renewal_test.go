@@ -24,6 +24,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/core/coretest"
@@ -489,5 +490,42 @@ func TestStatusReachesFarCoresWithACertificateThatIsDue(t *testing.T) {
 		if !client.Survey(s.ctx, []admin.Target{{Role: identity.Core, Address: s.cores[0]}}, false).Answered() {
 			t.Error("no core has answered")
 		}
+	})
+}
+
+func TestARenewalExtendsNoCopyOfAFile(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		s := newSite(t, time.Hour)
+		s.issue(identity.Request{Role: identity.Client, Validity: life}, "owner")
+		file, err := os.ReadFile(s.file("owner"))
+		s.must(errors.Join(err, vfs.WriteFile(s.file("copy"), file)))
+		s.renew(admin.RenewOptions{Names: []string{"owner"}}, s.cores...)
+		s.outlive("owner")
+		_, err = s.dial("owner")
+		s.must(err)
+		if _, err := s.dial("copy"); err == nil {
+			failure = errors.New("a copy whose certificate has ended is let in")
+		}
+	})
+	knownbug.Always(t, "`renew` also extends a stolen copy of a file", failure)
+}
+
+func TestRenewalsOutlastAQuickRefillOfEveryCore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := newSite(t, time.Hour)
+		s.issue(identity.Request{Role: identity.Client, Validity: life}, "app")
+		s.renew(admin.RenewOptions{Names: []string{"app"}}, s.cores...)
+		for _, name := range coreNames {
+			s.stop(name)
+			s.disks[name].Replace("/data", nil)
+			s.must(os.RemoveAll(s.dataDir(name)))
+			s.startCores(name)
+			s.awaitReady(name)
+			s.awaitWarning(name, "renewals", false)
+		}
+		s.outlive("app")
+		_, err := s.dial("app")
+		s.must(err)
 	})
 }

@@ -91,6 +91,7 @@ func (k *Keeper) store(ders [][]byte) (err error) {
 		}
 	}
 	k.add(certificates)
+	k.stocked.Store(true)
 	err = k.save()
 	if err != nil {
 		k.unsaved.Raise()

@@ -123,6 +123,9 @@ func (k *Keeper) Warnings() (warnings []string) {
 	if len(ending) > maxWarnings {
 		warnings = append(warnings, "further certificates in use end no sooner: run tidewater renew")
 	}
+	if k.onCore && k.behind.Load() && !k.stocked.Load() {
+		warnings = append(warnings, "it is still fetching the renewals; replace no other core yet")
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.saveErr != nil {

@@ -68,7 +68,8 @@ func (k *Keeper) Learn(from identity.Peer, notice []byte) {
 	}
 }
 
-// followCores fetches what other cores have. It waits first, since an operator hands the same to all at about one time.
+// followCores fetches what other cores have. Unless it has nothing, it waits first, since an operator hands the same to all
+// at about one time.
 func (k *Keeper) followCores(ctx context.Context) {
 	var retry <-chan time.Time
 	for pause := stream.Promise; ; pause = min(2*pause, time.Hour) {
@@ -78,7 +79,7 @@ func (k *Keeper) followCores(ctx context.Context) {
 		case <-k.differs:
 			pause = stream.Promise
 		}
-		if wake.After(ctx, stream.Promise) != nil {
+		if ctx.Err() != nil || k.stocked.Load() && wake.After(ctx, stream.Promise) != nil {
 			return
 		}
 		retry = nil
@@ -90,6 +91,7 @@ func (k *Keeper) followCores(ctx context.Context) {
 			}
 			k.keep(theirs...)
 		}
+		k.stocked.Store(true)
 		k.behind.Store(len(k.differs) > 0)
 	}
 }

@@ -196,6 +196,9 @@ func compareAddresses(nodes []Node) (unasked string, _ error) {
 			if core.GetConnected() {
 				running = append(running, core.GetName())
 			}
+			if core.GetAddress() == "" { // An added core has no list until it is on it.
+				continue
+			}
 			if w, said := first[core.GetName()]; !said {
 				first[core.GetName()] = word{n.Name, core.GetAddress()}
 			} else if w.address != core.GetAddress() {
@@ -248,17 +251,18 @@ func (c *Changer) Add(ctx context.Context, folder *Folder, request identity.Requ
 			return &RefusedError{fmt.Sprintf("a cluster has at most %d cores; remove one first, or move one", record.MaxCores)}
 		}
 		request.Seat = identity.Seat{Place: place, Ticket: rand.Uint64() | 1}
-		if err := folder.Issue(request, []string{request.Name}, true); err != nil {
+		takeBack, err := folder.issueOnTrial(request)
+		if err != nil {
 			return err
 		}
 		add := &v1.AddCore{Address: address, Place: uint32(place), Ticket: request.Seat.Ticket}
-		err := c.change(ctx, &v1.ChangeCoresRequest{Name: request.Name, Change: &v1.ChangeCoresRequest_Add{Add: add}})
+		err = c.change(ctx, &v1.ChangeCoresRequest{Name: request.Name, Change: &v1.ChangeCoresRequest_Add{Add: add}})
 		// A refusal stands unless another request has just taken the place or the name.
 		if _, refused := errors.AsType[*RefusedError](err); !refused || c.refresh(ctx) != nil {
 			return err
 		}
 		if c.freePlace() == place && c.seat(request.Name) == nil {
-			return errors.Join(err, folder.unsign(request.Name))
+			return errors.Join(err, takeBack())
 		}
 	}
 }
@@ -317,7 +321,7 @@ func (c *Changer) Remove(ctx context.Context, folder *Folder, name string, short
 		}
 	}
 	// The removal may have begun with the revocation of an earlier try, which lacks what was issued since.
-	all, err := folder.Revoke(c.client.Credentials, []string{name}, false)
+	all, err := folder.record(c.client.Credentials, func() ([]byte, error) { return folder.removalOf(name) })
 	if err != nil {
 		return err
 	}

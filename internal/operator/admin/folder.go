@@ -186,12 +186,8 @@ func (f *Folder) complete(r identity.Request, renew bool) (identity.Request, err
 // is to renew, it writes none if a name has some already. Each file carries the
 // revocations so far, so that its holder knows of them from the start.
 func (f *Folder) Issue(request identity.Request, names []string, renew bool) error {
-	lock, err := f.lock()
-	if err != nil {
-		return err
-	}
-	defer func() { _ = lock.Close() }() // which the end of the process does too
-	return f.issue(request, names, renew, func(name string) identity.Seat { return cmp.Or(request.Seat, f.seatOf(name)) })
+	_, err := f.IssueAndNarrow(request, names, renew, nil)
+	return err
 }
 
 func (f *Folder) issue(request identity.Request, names []string, renew bool, seatOf func(name string) identity.Seat) error {
@@ -286,7 +282,10 @@ func (f *Folder) Revocations() ([]byte, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return pem, err
+	if err != nil {
+		return nil, err
+	}
+	return f.withEndings(pem)
 }
 
 // Revoked returns those of the names that were revoked, and have not been issued again since.
@@ -347,20 +346,37 @@ func removeUnfinished(dir string) {
 // With keepLatest it spares the credentials that are in the folder. It refuses
 // to void those of the operator, who has yet to tell the cluster.
 func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLatest bool) ([]byte, error) {
+	revoke := f.revocationOf
+	if keepLatest {
+		revoke = f.revocationBeforeLatest
+	}
+	return f.record(operator, func() ([]byte, error) {
+		if i := slices.IndexFunc(names, func(name string) bool { return keepLatest && f.isUnusedSpare(name, operator) }); i >= 0 {
+			return nil, fmt.Errorf("the latest file of %s is that of an unused spare, so this would revoke the machine that runs. "+
+				"Start that spare, which revokes all earlier files", names[i])
+		}
+		return revoke(names...)
+	})
+}
+
+// record is Revoke for the revocations that a function signs.
+func (f *Folder) record(operator *identity.Credentials, sign func() ([]byte, error)) ([]byte, error) {
 	lock, err := f.lock()
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = lock.Close() }() // which the end of the process does too
+	if _, err := f.finishNarrowing(); err != nil {
+		return nil, err
+	}
 	all, err := f.Revocations()
 	if err != nil {
 		return nil, err
 	}
-	revoke := f.revocationOf
-	if keepLatest {
-		revoke = f.revocationBeforeLatest
+	added, err := sign()
+	if err == nil {
+		added, err = f.withEndings(added)
 	}
-	added, err := revoke(names...)
 	if err != nil {
 		return nil, err
 	}
@@ -391,19 +407,4 @@ func (f *Folder) Narrows(request identity.Request, name string) (narrows, known 
 func (f *Folder) LastRole(name string) identity.Role {
 	noted, _ := f.issues() // Issue reports it
 	return noted[identity.FoldName(name)].Role
-}
-
-// RevokeEarlier puts on record that the names' earlier files are void. It tells no node.
-func (f *Folder) RevokeEarlier(names []string) error {
-	lock, err := f.lock()
-	if err != nil {
-		return err
-	}
-	defer func() { _ = lock.Close() }() // which the end of the process does too
-	all, err := f.Revocations()
-	added, failure := f.revocationBeforeLatest(names...)
-	if err := errors.Join(err, failure); err != nil {
-		return err
-	}
-	return vfs.WriteFile(filepath.Join(f.dir, revocationsFile), append(all, added...))
 }

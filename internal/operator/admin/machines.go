@@ -93,6 +93,15 @@ func (f *Folder) spareWaits(own identity.Certificate) bool {
 	return slices.ContainsFunc(others, func(m machine) bool { return m.Spare.Since > own.Spare.Since })
 }
 
+// isUnusedSpare reports whether a core's file is to replace a machine that neither the folder nor some credentials know as revoked.
+func (f *Folder) isUnusedSpare(core string, knowing *identity.Credentials) bool {
+	others, _ := f.otherMachines(core, knowing) // FindMachine reports it
+	return slices.ContainsFunc(others, func(m machine) bool {
+		asker, err := f.asker()
+		return m.Spare.Since < f.spareOf(core).Since && (err != nil || asker.CheckRevoked(m.Peer) == nil)
+	})
+}
+
 // RenewOtherMachines is Renew for those of the cores in its results. knowing has the cluster's revocations.
 func (f *Folder) RenewOtherMachines(renewed []Renewed, o RenewOptions, knowing *identity.Credentials) (more []Renewed, _ error) {
 	lock, err := f.lock()

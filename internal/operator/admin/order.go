@@ -31,6 +31,8 @@ type lastIssue struct {
 	Allow   []string      `json:"allow,omitempty"`
 	Publish []string      `json:"publish,omitempty"`
 	Spare   bool          `json:"spare,omitempty"`
+	// Narrowing is set while the earlier files are yet to be revoked.
+	Narrowing narrowing `json:"narrowing,omitzero"`
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
@@ -125,7 +127,7 @@ func (f *Folder) noteGranted(signed []identity.Request) error {
 	}
 	for _, r := range signed {
 		name := identity.FoldName(r.Name)
-		noted[name] = lastIssue{noted[name].Time, r.Role, r.Hosts, r.Zone, r.Allow, r.Publish, r.Spare.Since != 0}
+		noted[name] = lastIssue{noted[name].Time, r.Role, r.Hosts, r.Zone, r.Allow, r.Publish, r.Spare.Since != 0, noted[name].Narrowing}
 	}
 	return f.saveIssues(noted)
 }

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // The reasons for which Renew leaves a name out on purpose.
@@ -178,11 +179,7 @@ func (c Client) SpreadRenewals(ctx context.Context, given []string, renewals []i
 	if tookMost(outcomes, len(given)) {
 		return outcomes, true
 	}
-	targets := make([]Target, len(given))
-	for i, address := range given {
-		targets[i] = Target{Role: identity.Core, Address: address}
-	}
-	report := c.Survey(ctx, targets, false)
+	report := c.Survey(ctx, coresAt(given), false)
 	var found []string
 	for _, n := range report.Nodes {
 		if n.Role == identity.Core && n.Detail.NodeStatus != nil && !slices.Contains(given, n.Address) {
@@ -191,4 +188,34 @@ func (c Client) SpreadRenewals(ctx context.Context, given []string, renewals []i
 	}
 	outcomes = append(outcomes, c.HandRenewals(ctx, found, renewals)...)
 	return outcomes, tookMost(outcomes, cmp.Or(report.Cores, len(given)))
+}
+
+// CheckRenewalsAreKept fails if a name has renewals for two machines while a core of v0.4.0 runs, which keeps only the later.
+func (c Client) CheckRenewalsAreKept(ctx context.Context, cores []string, renewals []identity.Certificate) error {
+	var twice string
+	seen := map[string]bool{}
+	for _, r := range renewals {
+		if seen[r.Name] {
+			twice = r.Name
+		}
+		seen[r.Name] = true
+	}
+	if twice == "" {
+		return nil
+	}
+	for _, n := range c.Survey(ctx, coresAt(cores), false).Nodes {
+		if n.Detail.GetAgreement() != nil && stream.FormatOf(n.Detail.GetReadsFormat()) < stream.Format6 {
+			return fmt.Errorf("%s may still expire: it has an unused spare, and %s runs v0.4.0, which keeps only the spare's renewal. "+
+				"Start that spare, or finish the upgrade and run this again", twice, Plain(n.Name))
+		}
+	}
+	return nil
+}
+
+func coresAt(addresses []string) []Target {
+	targets := make([]Target, len(addresses))
+	for i, address := range addresses {
+		targets[i] = Target{Role: identity.Core, Address: address}
+	}
+	return targets
 }

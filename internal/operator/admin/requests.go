@@ -67,18 +67,6 @@ func (f *Folder) noteSigned(r identity.Request) error {
 	return vfs.WriteFile(path, []byte(r.Name+"\n"))
 }
 
-// unsign takes back the credentials that were just issued for a request, if they were, so that it can be used again.
-func (f *Folder) unsign(name string) error {
-	key := f.requested[identity.FoldName(name)]
-	if key == nil {
-		return nil
-	}
-	if err := os.Remove(f.CredentialsFile(name)); err != nil {
-		return err
-	}
-	return os.Remove(f.signedFile(key))
-}
-
 func (f *Folder) signedFile(key *ecdsa.PublicKey) string {
 	point, _ := key.Bytes() // it has been parsed, so it is valid
 	return filepath.Join(f.dir, "signed", fmt.Sprintf("%x", sha256.Sum256(point)))

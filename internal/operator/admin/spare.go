@@ -35,6 +35,9 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 		return err
 	}
 	earlier, err := f.Revocations()
+	if err == nil {
+		err = f.checkNotRemoved(request.Name, earlier)
+	}
 	if err != nil {
 		return err
 	}

@@ -87,3 +87,17 @@ func TestOnlyItsOwnSpareShutsAMachineOut(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepingAnUnusedSparesFileRevokesNoRunningMachine(t *testing.T) {
+	f, err := CreateFolder(t.TempDir(), "test", []string{"a"})
+	check(t, err)
+	operator := holderIn(t, f, FirstOperator)
+	check(t, f.Replace(identity.Request{Name: "a"}, "unused:7400"))
+	if _, err := f.Revoke(operator, []string{"a"}, true); err == nil || !strings.Contains(err.Error(), "unused spare") {
+		t.Errorf("before the spare has started: %v", err)
+	}
+	_, err = operator.AddRevocations(holderIn(t, f, "a").Revocations())
+	check(t, err)
+	_, err = f.Revoke(operator, []string{"a"}, true)
+	check(t, err)
+}

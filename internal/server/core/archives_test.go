@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -780,5 +781,38 @@ func TestATrimWaitsForAWriterWhoseStoreIsSlow(t *testing.T) {
 		objects.Before(func(string, string) error { time.Sleep(time.Second); return nil })
 		defer objects.Before(nil)
 		c.must(c.trimBeside(new(archivetest.Store), 3))
+	})
+}
+
+func TestReplacedSnapshotsOutlastARefillOfEveryCore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		objects := c.publishPastAnArchive()
+		for i := range c.cores {
+			c.stop(i)
+			c.disks[i].Replace(dataDir, nil)
+			c.start(i)
+			c.awaitReady(i)
+			c.await(i, "it has them all", func(s *v1.NodeStatus) bool { return !strings.Contains(s.String(), "replaced snapshots") })
+		}
+		c.archiveOnce(objects)
+		if stored := c.checkArchive(objects, 1).Epochs[0].Snapshots; len(stored) != 5 {
+			t.Errorf("the archive has %d snapshots of 5", len(stored))
+		}
+	})
+}
+
+func TestARegisteredArchiveGetsSnapshotsThatAreTakenAwayWhileNoWriterRuns(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		objects := c.publishPastAnArchive()
+		application := c.cores[0].Status().GetSnapshotLines()[0].GetApplication()
+		c.must(c.cores[0].Decide(c.ctx, facts.Withdraw{Application: application, Index: 5}))
+		c.must(c.cores[0].Decide(c.ctx, facts.Retire{Application: application}))
+		c.wantSnapshotFilesSoon(5)
+		c.archiveOnce(objects)
+		if stored := c.checkArchive(objects, 1).Epochs[0].Snapshots; len(stored) != 5 {
+			t.Errorf("the archive has %d snapshots of 5", len(stored))
+		}
 	})
 }

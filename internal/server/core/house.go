@@ -67,6 +67,9 @@ func (c *Core) keepHouse(ctx context.Context) {
 	var failing bool
 	for {
 		now, disk := c.now(), space{damaged: c.log.Holes().Blocks()}
+		c.mu.Lock()
+		catchingUp := c.machine.CatchingUp()
+		c.mu.Unlock()
 		var spaceErr error
 		disk.used, disk.free, spaceErr = c.log.Space()
 		renewed, markErr := c.log.RenewMark()
@@ -85,6 +88,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 			c.standing.space = disk
 			report.Low = disk.low
 			c.machine.SetFree(disk.free)
+			c.machine.SetUnmeasured(catchingUp)
 			c.machine.SetDisk(report)
 			c.mu.Unlock()
 			last, lastAt = disk, now

@@ -1,14 +1,15 @@
 package archive
 
-// A removal revokes a core, and what that core has signed in its time must stay good. So a revoked signer counts for
-// commands from before its revocation, and for those after which a core in good standing has gone on. The latter is
-// needed since a revocation may reach the cores after its date.
+// A removal revokes a core, and what that core has signed in its time must stay good. So a removed signer counts for
+// commands from before its removal. One that an operator has revoked may have been stolen long before, and a block's time
+// is its signer's word, so it counts for none. Both count for commands after which a core in good standing has gone on.
 
 import (
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ type RevokedError struct {
 
 func (e *RevokedError) Error() string {
 	return fmt.Sprintf("the archive's end may be forged: its command %d, of %s, is signed only by %s, whose revocation "+
-		"bears an earlier date. Run 'tidewater archive', so that a core in good standing signs its "+
+		"covers that date. Run 'tidewater archive', so that a core in good standing signs its "+
 		"end. If no cluster writes it any more and you trust the store, read it without credentials",
 		e.Last.NextIndex()-1, e.Last.Time.UTC().Format(time.RFC3339), e.Core)
 }
@@ -66,13 +67,27 @@ func (p part) checkLastSigners(ctx context.Context, credentials *identity.Creden
 	return false, nil
 }
 
-func (r run) checkSigner(credentials *identity.Credentials) (vouched bool, _ error) {
-	revoked, dated := credentials.RevocationsByName()[identity.FoldName(r.signer.Name)].Effective()
-	if !dated || credentials.CheckRevoked(r.signer) == nil {
-		return true, nil
+// standsUntil returns the time of the last block for which a signer's word counts.
+func standsUntil(signer identity.Peer, credentials *identity.Credentials) stream.Time {
+	revocations := credentials.RevocationsByName()
+	ending := identity.EndingOf(revocations, signer.Name, signer.Issued)
+	latest, dated := revocations[identity.FoldName(signer.Name)].Effective()
+	switch {
+	case ending.Revoked:
+		return 0
+	case !ending.Removed.IsZero():
+		return stream.TimeOf(ending.Removed)
+	case dated && credentials.CheckRevoked(signer) != nil: // A removal gets its ending only once it is complete.
+		return stream.TimeOf(latest)
+	default:
+		return math.MaxUint64
 	}
+}
+
+func (r run) checkSigner(credentials *identity.Credentials) (vouched bool, _ error) {
+	until := standsUntil(r.signer, credentials)
 	for _, block := range slices.Backward(r.blocks) {
-		if block.Time <= stream.TimeOf(revoked) {
+		if until > 0 && block.Time <= until {
 			return true, nil
 		}
 		if block.Count > 0 {

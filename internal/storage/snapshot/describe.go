@@ -37,6 +37,9 @@ func (k *Keeper) Describe(status *v1.NodeStatus) {
 	} else if !k.inventory.settled {
 		status.WaitingFor = cmp.Or(status.WaitingFor, "checking that it has every snapshot")
 	}
+	if k.owesArchives() {
+		status.Warnings = append(status.Warnings, "it is still fetching replaced snapshots that an archive lacks; replace no other core yet")
+	}
 	for _, s := range k.inventory.Lacking() {
 		if problem := k.inventory.problems[s.Snapshot]; problem != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("there is no good copy here of the snapshot at index %d of %s (%v); "+

@@ -118,6 +118,7 @@ type Keeper struct {
 	// warned says that the log has been told why the last fetches failed.
 	warned bool
 	trimming
+	restocking
 }
 
 type announcement struct {
@@ -132,6 +133,7 @@ func New(config Config) *Keeper {
 		mayFetch: wake.New(), uploads: make(chan struct{}, maxUploads), news: wake.New(),
 	}
 	k.mayFetch.Raise()
+	k.skippedUntil = map[stream.Snapshot]time.Duration{}
 	k.follower = trim.NewFollower(k.Log)
 	k.life, k.end = context.WithCancel(context.Background())
 	k.http = k.Client(k.life)
@@ -154,6 +156,7 @@ func (k *Keeper) doChores(ctx context.Context) {
 	k.inherited.Store(ctx.Err() == nil)
 	for ; ctx.Err() == nil; _ = k.Tasks.Sleep(ctx, choresEvery) {
 		k.sweep(ctx)
+		k.restock(ctx)
 		k.retain(ctx)
 	}
 }

@@ -1,7 +1,10 @@
 package snapshot
 
 import (
+	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/stream"
@@ -25,4 +28,67 @@ func (k *Keeper) keptForArchives() (kept []facts.Snapshot) {
 		}
 	}
 	return kept
+}
+
+// restocking is how far a core has come in fetching the replaced snapshots, as it must after a refill. Keeper.mu guards it.
+type restocking struct {
+	restocks bool
+	// skippedUntil has those that no core in reach has, or for which there is no room.
+	skippedUntil map[stream.Snapshot]time.Duration
+}
+
+// lackedForArchives returns the replaced snapshots of which the core has no good copy, newest first. The caller holds mu.
+func (k *Keeper) lackedForArchives() (lacked []stream.Snapshot) {
+	for _, r := range slices.Backward(k.inventory.docket.State.Replaced) {
+		if !k.inventory.Has(r.Snapshot.Snapshot) {
+			lacked = append(lacked, r.Snapshot.Snapshot)
+		}
+	}
+	return lacked
+}
+
+// owesArchives reports whether another core may have the last copy of one of those. The caller holds mu.
+func (k *Keeper) owesArchives() bool {
+	return slices.ContainsFunc(k.lackedForArchives(), func(s stream.Snapshot) bool { return k.skippedUntil[s] == 0 })
+}
+
+// restock starts to fetch them, unless that is under way.
+func (k *Keeper) restock(ctx context.Context) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	lacked := k.lackedForArchives()
+	maps.DeleteFunc(k.skippedUntil, func(s stream.Snapshot, _ time.Duration) bool { return !slices.Contains(lacked, s) })
+	due := slices.DeleteFunc(lacked, func(s stream.Snapshot) bool { return k.now() < k.skippedUntil[s] })
+	if k.restocks || len(due) == 0 || !k.inventory.settled {
+		return
+	}
+	k.restocks = true
+	k.Tasks.Go(func() {
+		for _, s := range due {
+			k.fetchForArchives(ctx, s)
+		}
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.restocks = false
+	})
+}
+
+func (k *Keeper) fetchForArchives(ctx context.Context, s stream.Snapshot) {
+	_, free, err := k.Log.Space()
+	if err != nil || ctx.Err() != nil { // The next round tries again.
+		return
+	}
+	if fits := 2*s.Size <= free-k.ReserveBytes-k.Headroom()-sizeOfAll(k.keptForArchives()); fits && !isFutile(k.hold(ctx, s)) {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.skippedUntil[s] = k.now() + LingerFor
+}
+
+func sizeOfAll(snapshots []facts.Snapshot) (bytes int64) {
+	for _, s := range snapshots {
+		bytes += s.Size
+	}
+	return bytes
 }
