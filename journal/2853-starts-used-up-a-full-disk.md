@@ -11,5 +11,5 @@ keep. Test: `TestStartsAloneUseUpNoDisk`.
 **With 31 inodes left, no trim could be decided.** Such a disk was said to have no bytes, so that submits were refused. The writer then
 held back the trim's own vote. Each of the last inodes now counts for 8 MiB, which is still below the reserve. Test: `vfs/os_linux_test.go`.
 
-**After a blackout, a full core said only that it was catching up,** while all waited for it. It now names the disk. The wait stays: the
+**After a blackout, a full core said only that it was catching up,** while all waited for it. It now names the disk, whether the writer waits or, as in 2 of 20 runs that failed my first version, catching up does. The wait stays: the
 first leader must hear from all (H5), so no trim can be decided. Test: `TestACoreOnAFullDiskSaysSoAfterABlackout`.

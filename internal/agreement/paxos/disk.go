@@ -61,8 +61,11 @@ func (n *Node) SetFree(bytes int64) {
 	n.disk.roomBytes = (bytes - spareDiskBytes - int64(n.disk.unsyncedBytes)) / 2
 }
 
+// LacksRoom reports whether catching up waits for space.
+func (n *Node) LacksRoom() bool { return n.disk.roomBytes <= 0 }
+
 // mayPull reports whether the disk takes more of the batches that the core has missed.
-func (n *Node) mayPull() bool { return !n.backlogged() && n.disk.roomBytes > 0 }
+func (n *Node) mayPull() bool { return !n.backlogged() && !n.LacksRoom() }
 
 // mayCatchUp is the same for blocks.
 func (n *Node) mayCatchUp() bool { return n.mayPull() && n.disk.unsyncedBytes < maxFetchedBytes }

@@ -21,9 +21,7 @@ type need struct {
 	whose string
 	// next is the first index that it has not applied, or 0 if that is not known.
 	next uint64
-	// current says that its node has just told that.
-	current bool
-	why     string
+	why  string
 }
 
 // needs takes subscriptions by their node's folded name.
@@ -45,13 +43,13 @@ func (r Report) needs(expected map[string][]string) (all []need) {
 }
 
 func (n Node) needOf(subscription string) need {
-	d := need{whose: Plain(n.Name + "/" + subscription), current: n.Detail.NodeStatus != nil, why: "its place is not known"}
+	d := need{whose: Plain(n.Name + "/" + subscription), why: "its place is not known"}
 	for _, p := range cmp.Or(n.Detail.NodeStatus, n.known.LastWord()).GetProgress() {
 		if p.GetName() == subscription && !p.GetGuest() {
 			d.next, d.why = placeOf(p)
 		}
 	}
-	if !d.current || n.State == health.Duplicate {
+	if n.Detail.NodeStatus == nil || n.State == health.Duplicate {
 		d.why = fmt.Sprintf("its %s is %s", n.Role, n.State)
 	}
 	if n.State == health.Duplicate { // The status is that of one process.
@@ -90,13 +88,13 @@ func (r Report) behind(index uint64) (names []string) {
 }
 
 // FirstNeeded returns the first index that any of the expected subscriptions may need, and names some that do.
-// Those are as fleet.Subscriptions returns them. One that is now before the oldest index can no longer be helped.
+// Those are as fleet.Subscriptions returns them. One that is before the oldest index may have other workers that are not.
 func (r Report) FirstNeeded(expected map[string][]string, oldest uint64) (first uint64, whom string) {
 	first = math.MaxUint64
 	var names []string
 	for _, d := range r.needs(expected) {
 		next := max(d.next, oldest)
-		if stranded := d.current && d.next > 0 && d.next < oldest; stranded || next > first {
+		if next > first {
 			continue
 		}
 		if next < first {

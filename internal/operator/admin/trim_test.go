@@ -42,6 +42,7 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		"an older one, before a rebuild": {sightings: report(100, 600, false), holds: "r1/billing"},
 		"one that passes for the last":   {sightings: report(2, 61, false), holds: "r1/billing"},
 		"a dead worker beside another":   {sightings: report(100, 0, true), holds: "r1/billing"},
+		"a worker before the trim":       {sightings: report(1, 0, false), holds: "r1/billing"},
 		"a core that is down":            {sightings: report(100, 0, false), atCores: []string{"c2/maps"}, holds: "c2/maps"},
 	} {
 		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}

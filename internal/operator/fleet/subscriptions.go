@@ -8,12 +8,16 @@ import (
 )
 
 // Subscriptions returns the names of those that a roster expects, by their node's name in lower case.
-func Subscriptions(roster facts.Roster, cores facts.Cores) map[string][]string {
+// A receiver that has not reported since the last restore may have any, which "*" stands for.
+func Subscriptions(roster facts.Roster, cores facts.Cores, restores uint64) map[string][]string {
 	expected := map[string][]string{}
 	for key, m := range roster {
 		node, atCore := strings.CutPrefix(key, corePrefix)
 		if _, seated := cores.Find(node); m.Generation.Retired() || atCore && !seated {
 			continue
+		}
+		if m.Generation.Expected() && max(m.Restores, m.Vouched) < restores {
+			expected[node] = append(expected[node], "*")
 		}
 		for name, g := range m.Subscriptions {
 			if g.Expected() {

@@ -284,3 +284,21 @@ func TestARetentionWaitsForAWorkerThatHasEndedBesideAnother(t *testing.T) {
 		c.awaitOldest(0, 4)
 	})
 }
+
+func TestARetentionWaitsForADepotThatHasNotReportedSinceARestore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		depot := c.startDepot("depot", "")
+		time.Sleep(enrolment)
+		backup := c.backUp()
+		c.must(depot.Close()) // It may have had any subscription by now.
+		c.stop(0)
+		c.restore(backup, 0)
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		c.submitApart(c.dial(), 3)
+		time.Sleep(time.Minute)
+		c.check(0, 1)
+		c.startDepot("depot", "")
+		c.awaitOldest(0, 4)
+	})
+}

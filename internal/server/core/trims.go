@@ -38,7 +38,7 @@ func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error 
 
 // subscriptionsHold returns what a retention must leave to the named subscriptions.
 func (c *Core) subscriptionsHold(ctx context.Context, state facts.State) trim.Hold {
-	expected := fleet.Subscriptions(state.Roster, c.seats.Load().Cores)
+	expected := fleet.Subscriptions(state.Roster, c.seats.Load().Cores, c.restores())
 	if len(expected) == 0 {
 		return trim.Hold{Floor: math.MaxUint64}
 	}

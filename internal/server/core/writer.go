@@ -85,7 +85,7 @@ const diskIsFull = "no space is left on the disk, so the log waits; add space, o
 
 // blameFullDisk takes why the core is away, if it is.
 func (c *Core) blameFullDisk(away string) string {
-	if away == "" || !c.diskFull.Load() {
+	if away == "" || !c.diskFull.Load() && !c.machine.LacksRoom() {
 		return away
 	}
 	return diskIsFull + ". Until then: " + away
