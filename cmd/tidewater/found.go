@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/renewal"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
@@ -129,6 +130,10 @@ func (f oldCoresFlag) draftSigned(
 		return err
 	}
 	if err := revocation.Copy(authority, dataDir); err != nil {
+		return err
+	}
+	renewals, _ := folder.Renewals() // A folder that was rebuilt may have no credentials.
+	if err := renewal.Leave(dataDir, renewals); err != nil {
 		return err
 	}
 	local, _ := devcluster.Load(authority) // Only the folder of "tidewater dev" lists its nodes.
