@@ -54,8 +54,6 @@ type cluster struct {
 	randomUntil      time.Time
 	// embeddedAt is where the embedded receiver listens, behind its proxies.
 	embeddedAt string
-	// vacant has an address for each core at which nothing listens. Given these, a restore or a format signs whatever runs.
-	vacant string
 	// wrongClock is the core whose clock is wrong, if any. One nemesis at a time uses it.
 	wrongClock string
 	// forger is nil without liars.
@@ -116,12 +114,12 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 	for _, name := range c.nodes() {
 		c.members[name] = new(member)
 	}
-	reserved, release, err := loopback.Reserve(1+len(c.cores), 0)
+	reserved, release, err := loopback.Reserve(1, 0)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, release)
-	c.embeddedAt, c.vacant = reserved[0], strings.Join(reserved[1:], ",")
+	c.embeddedAt = reserved[0]
 	c.board, err = newSwitchboard(ctx, slices.Concat(c.peers(), sites, []string{outside}), c.peers(), c.note)
 	if err != nil {
 		return nil, err

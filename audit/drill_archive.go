@@ -198,7 +198,7 @@ func (d *archiveDrill) restore(r restoring) {
 	var last uint64
 	for _, core := range d.cores {
 		d.note(d.emptyFolder(core))
-		own := []string{"restore", "--data-dir", d.path(core, "data"), "--credentials", d.credentials(core), "--from", d.archive, "--cores", d.vacant}
+		own := []string{"restore", "--data-dir", d.path(core, "data"), "--credentials", d.credentials(core), "--from", d.archive}
 		out, err := d.program.run(w.ctx, append(own, r.flags...)...)
 		last = numberAfter(`commands +\d+ to `, out)
 		if err != nil || last < r.least || last > r.most {
@@ -206,6 +206,7 @@ func (d *archiveDrill) restore(r restoring) {
 			w.cancel()
 			return
 		}
+		d.note(d.sign(core))
 	}
 	log.Printf("restored up to %d with %v; the archive had %d", last, r.flags, len(d.exported))
 	d.exported = d.exported[:min(last, uint64(len(d.exported)))]

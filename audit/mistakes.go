@@ -64,7 +64,7 @@ func (n *nemesis) formatOne(core string) error {
 // formatWithAuthority starts over, which a cluster that has been restored does not allow otherwise.
 func (n *nemesis) formatWithAuthority(core string) error {
 	err := n.emptyFolder(core)
-	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--authority", n.dir, "--cores", n.vacant)
+	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--authority", n.dir)
 	return err
 }
 

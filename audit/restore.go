@@ -14,6 +14,9 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/audit/history"
+	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // restore takes the cluster of a finished workload back to its last backup, and starts
@@ -105,8 +108,17 @@ func (n *nemesis) returnFromLastEpoch(cores []string) {
 // restoreOne follows the recipe on a stopped core.
 func (n *nemesis) restoreOne(core string) error {
 	err := n.emptyFolder(core)
-	n.operate("restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--from", n.backupDir(), "--cores", n.vacant)
-	return err
+	n.operate("restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--from", n.backupDir())
+	return errors.Join(err, n.sign(core))
+}
+
+// sign does so for a restored log, whatever runs. The program would not: behind their proxies, no cores are seen to be stopped.
+func (c *cluster) sign(core string) error {
+	authority, err := admin.OpenFolder(c.dir)
+	if err != nil {
+		return err
+	}
+	return store.Authorize(vfs.OS{}, c.path(core, "data"), authority)
 }
 
 // emptyFolder removes all of a stopped core's data but the revocations.

@@ -3,18 +3,20 @@
 **Found** by an independent test of restores, by a model. Three cores served. `restore` ran for three other folders, with the authority's
 folder and without `--cores`. It signed, the new cores founded their history at other addresses, and both histories acknowledged commands.
 
-**Cause.** The check of entry 2252 looked for cores that run, and took finding none for a yes. Reading it showed the same mistake four more times:
+**Cause.** The check of entry 2252 looked for cores that run, and took finding none for a yes. The log has no addresses until the list of cores first changes. Reading showed three more gaps:
 
-- A refusal at an address in the backup counted as "stopped", although the core may have moved since.
-- So did one at an address from `--config`, which says where the restored cores will run.
+- A refusal at an address from `--config` counted as "stopped", although that says where the restored cores will run.
 - A minority of the backup's list could run, although removals may have made it the whole list.
 - `format --authority` did not look at all.
 
-**Fix.** One function decides for both commands, and a yes takes evidence. The operator has given as many addresses as the backup and the authority know cores.
-At each of those, and of the backup's, the connection is refused, or a core answers that has no epoch. Otherwise the log stays unsigned, and the command names `found`.
+**Fix.** A yes takes evidence. A data folder has the founders' addresses, and a backup now copies them. `restore` must have an address for each core and spare that the backup or the authority knows.
+At each, the connection must be refused, or a core must answer that has no epoch. Otherwise the log stays unsigned, and the command names `found`.
+`format --authority` is a request to sign, and has no source. So it holds back only for a core at an address that it knows.
 
-**Weighed.** Never to sign is simpler, but breaks every script that restores a `dev` cluster, whose addresses are known. Addresses in the backup would not be present ones.
+**Tried first.** Only addresses from `--cores` counted, also for `format`. That broke scripts which restore stopped cores without the flag, and a documented recipe of v0.4.0.
 
 **Test.** `TestNothingIsSignedUnaskedUnlessEveryCoreIsKnownToBeStopped`.
 
-**Cost.** A script that relied on the signature needs `--cores` or `found`. An operator who gives wrong addresses still gets one: that is condition 6 of the guarantees.
+**Cost.** With an archive, or a backup by v0.4.0, a script that relied on the signature may need `--cores` or `found`.
+
+**What stays.** If every running core has moved since the backup, and every former address refuses, `restore` still signs. A move needs no authority, so nothing at hand knows of it.

@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -101,25 +100,30 @@ func TestNothingIsSignedUnaskedUnlessEveryCoreIsKnownToBeStopped(t *testing.T) {
 	equal(t, "the error of writing", os.WriteFile(filepath.Join(authority, "authority.pem"), secrets, 0o600), nil)
 	elsewhere := []string{vacantAddress(t), vacantAddress(t), vacantAddress(t)}
 	equal(t, "the error of writing", os.WriteFile(config, []byte("cores: "+strings.Join(elsewhere, ",")), 0o600), nil)
-	expect := func(signs bool, flags ...string) {
+	expect := func(signs bool, args ...string) {
 		t.Helper()
-		for _, command := range [][]string{{"restore", "--from", s.backup}, {"format"}} {
-			out := succeeds(t, "", slices.Concat(command, flags, []string{
-				"--data-dir", t.TempDir(), "--authority", authority, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name),
-			})...)
-			if strings.Contains(out, "signed    by the authority") != signs || strings.Contains(out, foundNext) == signs {
-				t.Errorf("%s with %v says %s", command[0], flags, out)
-			}
+		out := succeeds(t, "", append(args,
+			"--data-dir", t.TempDir(), "--authority", authority, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))...)
+		if strings.Contains(out, "signed    by the authority") != signs || strings.Contains(out, foundNext) == signs {
+			t.Errorf("%v says %s", args, out)
 		}
 	}
-	expect(false)
-	expect(false, "--config", config)
+	archived := t.TempDir()
+	succeeds(t, "", "archive", "--dir", s.Dir, "--to", archived)
+	expect(false, "restore", "--from", s.backup)
+	expect(false, "restore", "--from", s.backup, "--cores", strings.Join(elsewhere, ","))
+	expect(false, "restore", "--from", archived)
+	expect(false, "restore", "--from", archived, "--config", config)
+	expect(false, "format", "--cores", strings.Join(cores, ","))
 	s.kill(0)
 	s.kill(1)
-	expect(false, "--cores", strings.Join(cores[:2], ","))
-	expect(false, "--cores", strings.Join(cores, ",")) // The other two may have been removed since the backup.
+	expect(false, "restore", "--from", archived, "--cores", strings.Join(cores[:2], ","))
+	expect(false, "restore", "--from", s.Nodes[0].DataDir) // Two cores may have been removed since.
 	s.kill(2)
-	expect(true, "--cores", strings.Join(cores, ","))
+	expect(true, "restore", "--from", s.backup)
+	expect(true, "restore", "--from", s.Nodes[0].DataDir)
+	expect(true, "restore", "--from", archived, "--cores", strings.Join(cores, ","))
+	expect(true, "format")
 }
 
 func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {

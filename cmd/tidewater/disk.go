@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -143,7 +144,9 @@ func (c *formatCommand) Run(ctx context.Context) error {
 	if credentials.OfFirstRelease() { // Its applications may hold positions in that release's epoch.
 		parent = stream.FirstEpoch
 	}
-	format := func() (facts.Cores, error) { return facts.Cores{}, store.FormatAfter(vfs.OS{}, c.DataDir, id, parent) }
+	format := func() (admin.OldCores, error) { // Here --authority has no default, and no other purpose than to sign.
+		return admin.OldCores{Vouched: true}, store.FormatAfter(vfs.OS{}, c.DataDir, id, parent)
+	}
 	if err := c.draftSigned(ctx, credentials, c.Authority, c.DataDir, format); err != nil {
 		return err
 	}

@@ -108,14 +108,14 @@ func openAuthorityOf(dir, cluster string) (*admin.Folder, error) {
 // oldCoresFlag is for the commands that can sign a history into a data folder.
 type oldCoresFlag struct {
 	// A core's configuration says where the new history's cores will run, which proves nothing about the old ones.
-	Cores addresses `help:"The address at which each core has last run. With the authority's folder, it signs only if all are given, and stopped." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES" noconfig:""`
+	Cores addresses `help:"The address at which each core has last run. With the authority's folder, it signs only if all are stopped." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES" noconfig:""`
 }
 
-// draftSigned calls draft, which makes a log in dataDir and returns its list of cores. Unless authority is "", or old cores
+// draftSigned calls draft, which makes a log in dataDir and returns what it knows of the cores. Unless authority is "", or old cores
 // may run, it then does for that folder what "tidewater found" does for a running core. It opens the authority first,
 // so that a wrong one leaves no log behind.
 func (f oldCoresFlag) draftSigned(
-	ctx context.Context, own *identity.Credentials, authority, dataDir string, draft func() (facts.Cores, error),
+	ctx context.Context, own *identity.Credentials, authority, dataDir string, draft func() (admin.OldCores, error),
 ) error {
 	if authority == "" {
 		_, err := draft()
@@ -125,7 +125,7 @@ func (f oldCoresFlag) draftSigned(
 	if err != nil {
 		return err
 	}
-	list, err := draft()
+	old, err := draft()
 	if err != nil {
 		return err
 	}
@@ -137,8 +137,9 @@ func (f oldCoresFlag) draftSigned(
 		return err
 	}
 	local, _ := devcluster.Load(authority) // Only the folder of "tidewater dev" lists its nodes.
-	list = list.InForce(facts.Founders(own.Cluster(), own.CoreNames()...))
-	reason, err := admin.Client{Credentials: own}.WhyNotSign(ctx, folder, list, append(local.Addresses(identity.Core), f.Cores...))
+	old.Given = append(local.Addresses(identity.Core), f.Cores...)
+	old.List = old.List.InForce(facts.Founders(own.Cluster(), own.CoreNames()...))
+	reason, err := admin.Client{Credentials: own}.WhyNotSign(ctx, folder, old)
 	if reason != "" {
 		fmt.Printf("unsigned  %s; they could go on with the old history\n%s\n", reason, foundNext)
 	}

@@ -29,7 +29,7 @@ func TestRevocationsLastThroughARestore(t *testing.T) {
 	succeeds(t, "", "backup", "--data-dir", data, "--to", backup)
 	stop()
 
-	succeeds(t, "", "restore", "--data-dir", restored, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", backup, "--cores", vacantAddress(t))
+	succeeds(t, "", "restore", "--data-dir", restored, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", backup)
 	_, as, stop = serveReleased(t, dir, restored)
 	defer stop()
 	fails(t, "is revoked", "", as("stolen", "submit", "never")...)
@@ -72,7 +72,7 @@ func TestABackupHoldsRevocationsThatTheLogLacks(t *testing.T) {
 	dir := copyOfRelease(t, "format-2")
 	backup, restored := filepath.Join(dir, "later"), filepath.Join(dir, "restored")
 	succeeds(t, "", "backup", "--data-dir", filepath.Join(dir, "data"), "--to", backup)
-	succeeds(t, "", "restore", "--data-dir", restored, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", backup, "--cores", vacantAddress(t))
+	succeeds(t, "", "restore", "--data-dir", restored, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", backup)
 	_, as, stop := serveReleased(t, dir, restored)
 	defer stop()
 	fails(t, "is revoked", "", as("stolen", "submit", "never")...)

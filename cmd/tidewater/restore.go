@@ -8,7 +8,6 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
@@ -52,16 +51,16 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	authority := cmp.Or(c.Authority, admin.FolderOf(c.Credentials))
-	err = c.draftSigned(ctx, credentials, authority, c.DataDir, func() (facts.Cores, error) {
+	err = c.draftSigned(ctx, credentials, authority, c.DataDir, func() (admin.OldCores, error) {
 		var report store.Report
 		err := interruptible(ctx, func() (_ store.Report, err error) {
 			report, err = c.draft(ctx, credentials, id)
 			return report, err
 		})
 		if err != nil {
-			return facts.Cores{}, err
+			return admin.OldCores{}, err
 		}
-		return report.Cores, nil
+		return admin.OldCores{List: report.Cores, Founders: report.Founders}, nil
 	})
 	if errors.Is(err, store.ErrIdentity) {
 		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)

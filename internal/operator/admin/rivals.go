@@ -19,32 +19,76 @@ func (f *Folder) addedCores(listed func(name string) bool) ([]string, error) {
 	return f.holders(func(c identity.Certificate) bool { return c.Role == identity.Core && c.Ticket != 0 && !listed(c.Name) })
 }
 
-// WhyNotSign says why a restore or a format must leave its signature to Found, which can ask the operator and tell the
-// old cores. It returns "" only if no core can commit: the operator has given each one's present address, and none runs there.
-//
-// The list is the backup's. Cores may have moved since, so its addresses can only show that one runs. And cores may have
-// been removed, so a single one may be a majority.
-func (c Client) WhyNotSign(ctx context.Context, folder *Folder, list facts.Cores, present []string) (string, error) {
-	cores, err := folder.addedCores(func(name string) bool {
-		_, listed := list.Find(name)
+// OldCores is what is known of where the cores of the present history run.
+type OldCores struct {
+	// List is the backup's. Founders has the addresses of one that has none, by place.
+	List     facts.Cores
+	Founders []string
+	// Given are the operator's.
+	Given []string
+	// Vouched says that the operator has asked for the signature, and so answers for cores whose addresses are not known.
+	Vouched bool
+}
+
+// addresses returns each once.
+func (o OldCores) addresses() []string {
+	var all []string
+	for _, seat := range o.List.Seats {
+		if seat.Role != "" && seat.Address != "" {
+			all = append(all, seat.Address)
+		}
+	}
+	if len(all) == 0 {
+		all = o.Founders
+	}
+	return distinct(slices.Concat(all, o.Given))
+}
+
+func distinct(all []string) []string { return slices.Compact(slices.Sorted(slices.Values(all))) }
+
+// locatesAll reports whether there is an address for every core. The backup has none for a later core or spare.
+func (f *Folder) locatesAll(o OldCores) (bool, error) {
+	cores, err := f.addedCores(func(name string) bool {
+		_, listed := o.List.Find(name)
 		return listed
 	})
 	if err != nil {
-		return "", err
+		return false, err
 	}
-	present = slices.Compact(slices.Sorted(slices.Values(present)))
-	var targets []Target
-	for _, address := range present {
-		targets = append(targets, Target{Role: identity.Core, Address: address})
+	asker, err := f.asker()
+	if err != nil {
+		return false, err
 	}
-	for _, seat := range list.Seats {
-		if seat.Role != "" {
-			cores, targets = append(cores, seat.Name), append(targets, Target{Role: identity.Core, Address: seat.Address})
+	replaced := 0
+	for _, seat := range o.List.Seats {
+		if seat.Role == "" {
+			continue
+		}
+		cores = append(cores, seat.Name)
+		_, own, _ := f.certificate(seat.Name) // A folder that was rebuilt may have no credentials.
+		others, unreadable := f.otherMachines(seat.Name, asker)
+		readded := own.Ticket != 0 && own.Ticket != seat.Ticket
+		if readded || own.Spare.Since > seat.Since || len(others) > 0 || unreadable != nil {
+			replaced++
 		}
 	}
-	if len(present) < len(cores) {
-		slices.Sort(cores)
-		return fmt.Sprintf("--cores does not have an address for each of %s, so cores may still run", strings.Join(cores, ", ")), nil
+	return len(distinct(o.Given)) >= len(cores) || len(o.addresses()) >= len(cores)+replaced, nil
+}
+
+// WhyNotSign says why a restore or a format must leave its signature to Found, which can ask the operator and tell the
+// old cores. It returns "" only if each core's address is known, and none runs there. Cores may have been removed since
+// the backup, so a single one may be a majority.
+func (c Client) WhyNotSign(ctx context.Context, folder *Folder, old OldCores) (string, error) {
+	located, err := folder.locatesAll(old)
+	if err != nil {
+		return "", err
+	}
+	if !located && !old.Vouched {
+		return "neither the sources nor --cores have every core's address, so cores may still run", nil
+	}
+	var targets []Target
+	for _, address := range old.addresses() {
+		targets = append(targets, Target{Role: identity.Core, Address: address})
 	}
 	var running []string
 	for _, a := range c.askAround(ctx, targets, false) {

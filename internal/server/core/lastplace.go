@@ -10,28 +10,19 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-const lastPlacesFile = "founders.txt"
-
-func (c *Core) lastPlacesAt() (vfs.FS, string) {
-	return cmp.Or[vfs.FS](c.config.FS, vfs.OS{}), filepath.Join(c.config.DataDir, lastPlacesFile)
-}
+func (c *Core) disk() vfs.FS { return cmp.Or[vfs.FS](c.config.FS, vfs.OS{}) }
 
 // goesByPlace reports whether only its place in the configuration has given the core an address.
 func (c *Core) goesByPlace(own string) bool {
 	return c.configuredAsFounder() && !c.seats.Load().Listed && own == c.config.Cores[c.self]
 }
 
-// lastPlaces returns nothing if the file is missing or cut short.
 func (c *Core) lastPlaces() []string {
-	text, _ := vfs.ReadFile(c.lastPlacesAt())
-	lines := strings.Split(string(text), "\n")
-	if len(lines) != len(c.config.Cores)+1 {
-		return nil
-	}
-	return lines[:len(lines)-1]
+	return store.ReadFounders(c.disk(), c.config.DataDir, len(c.config.Cores))
 }
 
 // founderAddress returns the last one, as long as a core that could tell of another is still configured.
@@ -49,8 +40,7 @@ func (c *Core) keepPlaces(own string) error {
 	if slices.Equal(places, c.lastPlaces()) {
 		return nil
 	}
-	fs, path := c.lastPlacesAt()
-	file, err := fs.Create(path)
+	file, err := c.disk().Create(filepath.Join(c.config.DataDir, store.FoundersFile))
 	if err != nil {
 		return err
 	}

@@ -236,6 +236,11 @@ func (j *job) copySnapshot(ctx context.Context, s stream.Snapshot) error {
 // describe adds to the new log's report what only the sources know.
 func (j *job) describe(ctx context.Context, r *store.Report) {
 	from := j.parts[0].Report
+	for _, p := range slices.Backward(j.parts) {
+		if len(p.Founders) > 0 && j.Cluster == j.ID.Cluster {
+			r.Founders = p.Founders
+		}
+	}
 	r.BadSnapshot = j.explainReplaced(ctx, r.BadSnapshot)
 	r.Holes, r.Damaged, r.DamagedBlocks = j.lost.Holes, j.lost.Damaged, j.lost.DamagedBlocks
 	if j.stoppedBy != nil {

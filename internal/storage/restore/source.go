@@ -19,6 +19,8 @@ import (
 type Source struct {
 	// Report is what it says of itself. Its holes are not known until it is read.
 	Report store.Report
+	// Founders has their addresses, by place, if it knows them. Any in the log overrule these.
+	Founders []string
 
 	name string
 	// spans has the logs that were set aside, and then the log.

@@ -67,6 +67,8 @@ type Report struct {
 	BadSnapshot error
 	// Stranded are the newest snapshots whose next commands were trimmed, perhaps on purpose.
 	Stranded []facts.Snapshot
+	// Founders has the addresses that a restore has found in its sources, as in FoundersFile.
+	Founders []string
 	// TrimPoint is the cluster's, if its logs began apart, and else 0. It may lie on either side of Oldest.
 	TrimPoint uint64
 	// Leftover says that the log has commands from before that, which nobody has given up.
