@@ -26,6 +26,8 @@ func (f lossFlag) consent(ctx context.Context) restore.Consent {
 		var warning strings.Builder
 		if _, replaced := errors.AsType[restore.ReplacedError](r.Err()); replaced {
 			warning.WriteString("the log would lack a snapshot; add an older backup or an archive that has it with --from\n")
+		} else if _, expired := errors.AsType[restore.ExpiredError](r.Err()); expired {
+			warning.WriteString("the log would lack old commands; add a backup or a core's folder that has them with --from\n")
 		} else if r.Err() == nil {
 			warning.WriteString("the log may end too soon; use a source that goes further, unless this is the best that is left\n")
 		} else {
@@ -62,6 +64,9 @@ func printLosses(w io.Writer, r store.Report) {
 	}
 	if r.Lost != nil || r.Doubt != nil || r.End.Number < r.Last.Number {
 		lost("any commands that were acknowledged from %d on", max(r.End.NextIndex(), r.Last.NextIndex()))
+	}
+	if r.Expired != nil {
+		lost("%v", r.Expired)
 	}
 	if r.BadSnapshot != nil {
 		for line := range strings.SplitSeq(r.BadSnapshot.Error(), "\n") {

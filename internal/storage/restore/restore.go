@@ -242,6 +242,7 @@ func (j *job) describe(ctx context.Context, r *store.Report) {
 		}
 	}
 	r.BadSnapshot = j.explainReplaced(ctx, r.BadSnapshot)
+	r.Expired = j.checkExpired(r.Oldest.FirstIndex)
 	r.Holes, r.Damaged, r.DamagedBlocks = j.lost.Holes, j.lost.Damaged, j.lost.DamagedBlocks
 	if j.stoppedBy != nil {
 		addHole(r, endOf(j.last), j.stoppedBy)

@@ -67,6 +67,8 @@ type Report struct {
 	BadSnapshot error
 	// Stranded are the newest snapshots whose next commands were trimmed, perhaps on purpose.
 	Stranded []facts.Snapshot
+	// Expired says which commands a restored log lacks at its start.
+	Expired error
 	// Founders has the addresses that a restore has found in its sources, as in FoundersFile.
 	Founders []string
 	// TrimPoint is the cluster's, if its logs began apart, and else 0. It may lie on either side of Oldest.
@@ -93,6 +95,8 @@ func (r Report) Err() error {
 		return fmt.Errorf("%d blocks cannot be read; the first: %w", r.DamagedBlocks, r.Damaged[0])
 	case r.BadSnapshot != nil:
 		return r.BadSnapshot
+	case r.Expired != nil:
+		return r.Expired
 	case r.HalfMeta:
 		return fmt.Errorf("one of the two copies in the file %s is %w", metaName, ErrDamaged)
 	}
