@@ -20,3 +20,5 @@ At each, the connection must be refused, or a core must answer that has no epoch
 **Cost.** With an archive, or a backup by v0.4.0, a script that relied on the signature may need `--cores` or `found`.
 
 **What stays.** If every running core has moved since the backup, and every former address refuses, `restore` still signs. A move needs no authority, so nothing at hand knows of it.
+A firewall that rejects looks like a stopped core too. So does a forwarder that hangs up, at an address that only a core's configuration gave: without that, a
+script that restores cores behind forwarders got no signature.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,10 +39,16 @@ func (o OldCores) addresses() []string {
 			all = append(all, seat.Address)
 		}
 	}
-	if len(all) == 0 {
-		all = o.Founders
-	}
-	return distinct(slices.Concat(all, o.Given))
+	return distinct(slices.Concat(all, o.Founders, o.Given))
+}
+
+// isStopped reports whether an answer shows that no old core runs at its address. A core's configuration may
+// lead through a forwarder, which cannot refuse for another machine, and hangs up instead.
+func (o OldCores) isStopped(a answer) bool {
+	unfounded := a.status.GetAgreement() != nil && a.status.GetEpoch() == 0
+	hungUp := a.peer.Name == "" && (errors.Is(a.err, io.ErrUnexpectedEOF) || errors.Is(a.err, syscall.ECONNRESET))
+	configured := slices.Contains(o.Founders, a.Address) && !slices.Contains(o.Given, a.Address)
+	return unfounded || errors.Is(a.err, syscall.ECONNREFUSED) || hungUp && configured
 }
 
 func distinct(all []string) []string { return slices.Compact(slices.Sorted(slices.Values(all))) }
@@ -79,6 +86,9 @@ func (f *Folder) locatesAll(o OldCores) (bool, error) {
 // old cores. It returns "" only if each core's address is known, and none runs there. Cores may have been removed since
 // the backup, so a single one may be a majority.
 func (c Client) WhyNotSign(ctx context.Context, folder *Folder, old OldCores) (string, error) {
+	if slices.ContainsFunc(old.List.Seats[:], func(s facts.Seat) bool { return s.Address != "" }) {
+		old.Founders = nil
+	}
 	located, err := folder.locatesAll(old)
 	if err != nil {
 		return "", err
@@ -92,8 +102,7 @@ func (c Client) WhyNotSign(ctx context.Context, folder *Folder, old OldCores) (s
 	}
 	var running []string
 	for _, a := range c.askAround(ctx, targets, false) {
-		unfounded := a.status.GetAgreement() != nil && a.status.GetEpoch() == 0
-		if !unfounded && !errors.Is(a.err, syscall.ECONNREFUSED) {
+		if !old.isStopped(a) {
 			running = append(running, Plain(a.Address))
 		}
 	}
