@@ -77,7 +77,14 @@ func (OS) Lock(path string) (io.Closer, error) {
 		}
 		return nil, errors.Join(err, f.Close())
 	}
-	return f, nil
+	return heldLock{f}, nil
+}
+
+type heldLock struct{ file *os.File }
+
+// Close unlocks first, since a child process shares the descriptor from its fork to its exec.
+func (l heldLock) Close() error {
+	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
 func giveOwnerOf(old fs.FileInfo, f *os.File) error {

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -20,5 +21,20 @@ func TestDiskWithoutInodesIsFull(t *testing.T) {
 		if got := freeBytes(&unix.Statfs_t{Bavail: 10, Frsize: 4096, Files: c.files, Ffree: c.free}); got != c.want {
 			t.Errorf("with %d of %d inodes free, %d bytes are, want %d", c.free, c.files, got, c.want)
 		}
+	}
+}
+
+func TestALockEndsThoughAChildSharesItsDescriptor(t *testing.T) {
+	dir := t.TempDir()
+	for range 2 {
+		lock, err := OS{}.Lock(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		shared, err := unix.Dup(int(lock.(heldLock).file.Fd()))
+		if err := errors.Join(err, lock.Close()); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = unix.Close(shared) })
 	}
 }
