@@ -816,3 +816,42 @@ func TestARegisteredArchiveGetsSnapshotsThatAreTakenAwayWhileNoWriterRuns(t *tes
 		}
 	})
 }
+
+func TestAWriterDoesNotBeginAHalfCopiedArchiveAnew(t *testing.T) {
+	for _, way := range []string{"in place", "moved", "following", "given up"} {
+		virtual.Run(t, way, func(t *testing.T) {
+			c, objects := newCluster(t, 1), new(archivetest.Store)
+			if way == "following" {
+				objects = c.startArchiving()
+			}
+			client := c.dial()
+			c.submitApart(client, 5)
+			c.archiveOnce(objects)
+			c.must(c.trimBeside(objects, 4))
+			whole := objects.Objects()
+			if way == "moved" {
+				objects = copyOf(objects)
+			}
+			half := maps.Clone(whole)
+			maps.DeleteFunc(half, func(name string, _ []byte) bool { return name[0] <= '9' }) // the epochs
+			objects.SetObjects(half)
+			c.submitApart(client, 1)
+			writer := c.archiver(objects)
+			for range 2 { // The first takes the claim back.
+				if _, err := c.archiver(objects).Once(c.ctx); err == nil {
+					t.Fatal("a writer has taken it for a new archive")
+				}
+			}
+			first := uint64(1)
+			if way == "given up" {
+				first, writer.AcceptGap = 4, func(archive.Gap, *archive.LackError) error { return nil }
+			} else {
+				maps.Copy(whole, objects.Objects())
+				objects.SetObjects(whole)
+			}
+			_, err := writer.Once(c.ctx)
+			c.must(err)
+			c.checkArchive(objects, first)
+		})
+	}
+}

@@ -75,7 +75,7 @@ func (s *session) checkRank(ctx context.Context) error {
 func (s *session) overrule(ctx context.Context, rivals []branchName) error {
 	_, common, err := s.lastInCommon(ctx)
 	if err == nil && common.Block < s.begins.first.Block {
-		err = s.startAtSource(ctx, max(s.begins.rank+1, s.head.Last.Branch.Number))
+		err = s.startAtSource(ctx, max(s.begins.rank+1, s.head.Last.Branch.Number), false)
 	}
 	for _, branch := range rivals {
 		if err == nil {

@@ -21,6 +21,8 @@ type claim struct {
 	claimed atomic.Uint64
 	// lacking says that the archive may lack blocks before its end, which the source has.
 	lacking atomic.Bool
+	// hadBlocks says that the writer has found the archive to have some.
+	hadBlocks atomic.Bool
 }
 
 // word is what a report says, apart from empty blocks. The cores hear nothing of those, or it would cause more.
@@ -43,6 +45,7 @@ func (s *session) noteProgress(ctx context.Context, problem string) error {
 	if last.Number == 0 {
 		return nil
 	}
+	s.hadBlocks.Store(true)
 	if last != s.noted.end {
 		if err := s.moveEnd(ctx, last); err != nil {
 			return err

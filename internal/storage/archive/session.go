@@ -145,7 +145,7 @@ func (s *session) resume(ctx context.Context) error {
 	untouched := !s.noted.receipt && s.reached.Number == 0 && len(s.forks) == 1 && newest == runName{}
 	wentBack := s.head.Last.Branch.Number > s.begins.rank && common.Block > 0 && common.Block < s.begins.first.Block
 	if untouched || wentBack {
-		if err := s.startAtSource(ctx, s.head.Last.Branch.Number); err != nil {
+		if err := s.startAtSource(ctx, s.head.Last.Branch.Number, untouched); err != nil {
 			return s.makeRoom(ctx, err)
 		}
 	}
@@ -216,14 +216,20 @@ func (s *session) lastInCommon(ctx context.Context) (branchName, Point, error) {
 	}
 }
 
-// startAtSource has the epoch begin where the source does.
-func (s *session) startAtSource(ctx context.Context, rank uint64) error {
-	if err := s.holdSource(ctx); err != nil {
+// startAtSource has the epoch begin where the source does. untouched says that it seems never to have had a block.
+func (s *session) startAtSource(ctx context.Context, rank uint64, untouched bool) error {
+	isFirst, err := s.hasNoOtherEpoch(ctx)
+	if err == nil {
+		err = s.holdSource(ctx, isFirst)
+	}
+	if err != nil {
 		return err
 	}
 	begins := start{rank, pointBefore(s.head.First), pointBefore(s.head.Oldest)}
-	var err error
-	if begins.first.Block > 0 {
+	if isFirst && untouched && begins.oldest.NextIndex > s.bounds().oldest.NextIndex {
+		err = s.checkIsNew(ctx, Gap{s.bounds().oldest, begins.oldest})
+	}
+	if err == nil && begins.first.Block > 0 {
 		err = s.storeCheckpoint(ctx, begins.first.Block)
 	}
 	if err == nil && s.reached.Number == 0 {
@@ -272,11 +278,12 @@ func (s *session) joinedToPast(ctx context.Context, begins start) (start, error)
 }
 
 // holdSource has the cores keep all that they have, if the archive is registered, and then asks again what that is.
-func (s *session) holdSource(ctx context.Context) error {
+func (s *session) holdSource(ctx context.Context, isFirstEpoch bool) error {
 	if s.Registry == nil {
 		return nil
 	}
-	if s.Charter.Epoch.Parent != 0 { // Restored cores recall how far it had come in the epoch before.
+	// Restored cores recall how far it had come in the epoch before. A new archive must not report, or it would seem emptied.
+	if s.Charter.Epoch.Parent != 0 && (!isFirstEpoch || s.claimed.Load() > 0) {
 		if err := s.report(ctx, stream.Header{}, ""); err != nil {
 			return err
 		}

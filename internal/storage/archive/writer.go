@@ -84,6 +84,8 @@ type Registry interface {
 type Standing struct {
 	// Claimed is the index before which it takes the archive to have all.
 	Claimed uint64
+	// Reported says that a writer has ever reported, even if it has taken its claim back.
+	Reported bool
 	// Question is zero unless a look is due.
 	Question facts.Question
 }

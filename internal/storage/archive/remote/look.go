@@ -23,7 +23,7 @@ const askEvery, answerPatience = stream.Promise / 20, 15 * stream.Promise
 func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
 	registered, err := r.Cluster.Archives(ctx)
 	own, _ := r.find(id, registered)
-	return archive.Standing{Claimed: own.GetNextIndex(), Question: questionFor(own)}, err
+	return archive.Standing{Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own)}, err
 }
 
 func questionFor(a *v1.Archive) facts.Question {
