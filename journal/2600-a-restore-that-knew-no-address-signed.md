@@ -3,15 +3,14 @@
 **Found** by an independent test of restores, by a model. Three cores served. `restore` ran for three other folders, with the authority's
 folder and without `--cores`. It signed, the new cores founded their history at other addresses, and both histories acknowledged commands.
 
-**Cause.** The check of entry 2252 looked for cores that run, and took finding none for a yes. The log has no addresses until the list of cores first changes. Reading showed three more gaps:
+**Cause.** The check of entry 2252 looked for cores that run, and took finding none for a yes. The log has no addresses until the list of cores first changes. Reading showed two more gaps:
 
 - A refusal at an address from `--config` counted as "stopped", although that says where the restored cores will run.
 - A minority of the backup's list could run, although removals may have made it the whole list.
-- `format --authority` did not look at all.
 
 **Fix.** A yes takes evidence. A data folder has the founders' addresses, and a backup now copies them. `restore` must have an address for each core and spare that the backup or the authority knows.
 At each, the connection must be refused, or a core must answer that has no epoch. Otherwise the log stays unsigned, and the command names `found`.
-`format --authority` is a request to sign, and has no source. So it holds back only for a core at an address that it knows.
+`format --authority` is a request to sign, and always does (entry 2606).
 
 **Tried first.** Only addresses from `--cores` counted, also for `format`. That broke scripts which restore stopped cores without the flag, and a documented recipe of v0.4.0.
 

@@ -114,7 +114,6 @@ func TestNothingIsSignedUnaskedUnlessEveryCoreIsKnownToBeStopped(t *testing.T) {
 	expect(false, "restore", "--from", s.backup, "--cores", strings.Join(elsewhere, ","))
 	expect(false, "restore", "--from", archived)
 	expect(false, "restore", "--from", archived, "--config", config)
-	expect(false, "format", "--cores", strings.Join(cores, ","))
 	s.kill(0)
 	s.kill(1)
 	expect(false, "restore", "--from", archived, "--cores", strings.Join(cores[:2], ","))

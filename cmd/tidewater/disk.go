@@ -13,7 +13,6 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -123,7 +122,6 @@ func printReport(w io.Writer, r store.Report) {
 type formatCommand struct {
 	ownedDataFlags
 	Authority string `help:"The folder of the cluster's authority, to start a cluster over that has had a history. Without it, \"tidewater found\" may be needed." type:"path" placeholder:"DIR"`
-	oldCoresFlag
 }
 
 // Help is the long text of the command.
@@ -132,7 +130,7 @@ func (formatCommand) Help() string {
 		"start that one on an empty folder, and it refills from its peers."
 }
 
-func (c *formatCommand) Run(ctx context.Context) error {
+func (c *formatCommand) Run() error {
 	credentials, id, err := c.owner()
 	if err != nil {
 		return err
@@ -144,10 +142,9 @@ func (c *formatCommand) Run(ctx context.Context) error {
 	if credentials.OfFirstRelease() { // Its applications may hold positions in that release's epoch.
 		parent = stream.FirstEpoch
 	}
-	format := func() (admin.OldCores, error) { // Here --authority has no default, and no other purpose than to sign.
-		return admin.OldCores{Vouched: true}, store.FormatAfter(vfs.OS{}, c.DataDir, id, parent)
-	}
-	if err := c.draftSigned(ctx, credentials, c.Authority, c.DataDir, format); err != nil {
+	format := func() error { return store.FormatAfter(vfs.OS{}, c.DataDir, id, parent) }
+	// Left unsigned, the log would be founded under the first manifest, which any restore outranks.
+	if err := draftSigned(c.Authority, id.Cluster, c.DataDir, format, nil); err != nil {
 		return err
 	}
 	fmt.Printf("made the log of %s in %s\n", credentials.Self().Name, c.DataDir)

@@ -10,12 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/renewal"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
-	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
@@ -105,28 +102,18 @@ func openAuthorityOf(dir, cluster string) (*admin.Folder, error) {
 	return folder, err
 }
 
-// oldCoresFlag is for the commands that can sign a history into a data folder.
-type oldCoresFlag struct {
-	// A core's configuration says where the new history's cores will run, which proves nothing about the old ones.
-	Cores addresses `help:"The address at which each core has last run. With the authority's folder, it signs only if all are stopped." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES" noconfig:""`
-}
-
-// draftSigned calls draft, which makes a log in dataDir and returns what it knows of the cores. Unless authority is "", or old cores
-// may run, it then does for that folder what "tidewater found" does for a running core. It opens the authority first,
-// so that a wrong one leaves no log behind.
-func (f oldCoresFlag) draftSigned(
-	ctx context.Context, own *identity.Credentials, authority, dataDir string, draft func() (admin.OldCores, error),
-) error {
+// draftSigned drafts a log in dataDir. Unless authority is "", it then does for that folder what "tidewater found"
+// does for a running core. It opens the authority first, so that a wrong one leaves no log behind.
+// whyNot, unless nil, may give a reason to leave the signature to that command.
+func draftSigned(authority, cluster, dataDir string, draft func() error, whyNot func(*admin.Folder) (string, error)) error {
 	if authority == "" {
-		_, err := draft()
-		return err
+		return draft()
 	}
-	folder, err := openAuthorityOf(authority, own.Cluster())
+	folder, err := openAuthorityOf(authority, cluster)
 	if err != nil {
 		return err
 	}
-	old, err := draft()
-	if err != nil {
+	if err := draft(); err != nil {
 		return err
 	}
 	if err := revocation.Copy(authority, dataDir); err != nil {
@@ -136,15 +123,14 @@ func (f oldCoresFlag) draftSigned(
 	if err := renewal.Leave(dataDir, renewals); err != nil {
 		return err
 	}
-	local, _ := devcluster.Load(authority) // Only the folder of "tidewater dev" lists its nodes.
-	old.Given = append(local.Addresses(identity.Core), f.Cores...)
-	old.List = old.List.InForce(facts.Founders(own.Cluster(), own.CoreNames()...))
-	reason, err := admin.Client{Credentials: own}.WhyNotSign(ctx, folder, old)
-	if reason != "" {
-		fmt.Printf("unsigned  %s; they could go on with the old history\n%s\n", reason, foundNext)
-	}
-	if reason != "" || err != nil {
-		return err
+	if whyNot != nil {
+		reason, err := whyNot(folder)
+		if reason != "" {
+			fmt.Printf("unsigned  %s; they could go on with the old history\n%s\n", reason, foundNext)
+		}
+		if reason != "" || err != nil {
+			return err
+		}
 	}
 	err = store.Authorize(vfs.OS{}, dataDir, folder)
 	if err == nil {

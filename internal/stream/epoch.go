@@ -2,6 +2,7 @@ package stream
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/base/codec"
@@ -23,11 +24,12 @@ type Epoch struct {
 // Restored returns the epoch, as yet without a number, that goes on from e's commands before an index.
 func (e Epoch) Restored(firstIndex uint64) Epoch {
 	var earlier []byte
-	kept := 1
-	for f := range e.Forks {
-		if f.FirstIndex > 1 && kept < MaxForks {
-			earlier, kept = f.append(earlier), kept+1
-		}
+	forks := slices.DeleteFunc(slices.Collect(e.Forks), func(f Fork) bool { return f.FirstIndex <= 1 })
+	if len(forks) >= MaxForks {
+		forks = withoutOne(forks[:MaxForks])
+	}
+	for _, f := range forks {
+		earlier = f.append(earlier)
 	}
 	return Epoch{Parent: e.Number, FirstIndex: firstIndex, earlier: string(earlier)}
 }

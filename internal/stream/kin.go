@@ -35,6 +35,19 @@ func (e Epoch) Recalling(branch Branch, other Epoch, otherBranch Branch) Epoch {
 	return e
 }
 
+// withoutOne drops the last fork of an undone epoch, or else that of the oldest ancestor. The ancestors' numbers
+// fall, while an undone epoch comes after one that it was restored from.
+func withoutOne(forks []Fork) []Fork {
+	dropped, ancestor := len(forks)-1, forks[0].Parent
+	for i, f := range forks {
+		if f.Parent > ancestor {
+			dropped = i
+		}
+		ancestor = min(ancestor, f.Parent)
+	}
+	return slices.Delete(forks, dropped, dropped+1)
+}
+
 // namesBefore returns the numbers that each identify the commands before an index. Only a drawn one does.
 func (e Epoch) namesBefore(branch Branch, index uint64) (names []uint64) {
 	for number := range e.Sharing(index) {

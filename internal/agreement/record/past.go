@@ -73,6 +73,12 @@ func (p *Past) Note(c Charter) {
 	}
 }
 
+// Outranks reports whether a restore is known to take the place of a history that the authority has not signed for.
+func (p *Past) Outranks(h History) bool {
+	signed := func(c Charter) bool { return c.Opener.Format >= stream.Format5 }
+	return h.Manifest.Rank == FirstRank && slices.ContainsFunc(p.founded, signed)
+}
+
 // Amend returns a draft as it is to be signed. Its Founders are the logs that the signature is for.
 func (p *Past) Amend(draft Charter) Charter {
 	if !draft.Amendable() {

@@ -74,3 +74,17 @@ func TestASecondRestoreOfABackupUndoesNothingOfThatBackup(t *testing.T) {
 		t.Errorf("a reader at the backup's end may not read on: %v", err)
 	}
 }
+
+func TestNoAncestorGivesWayToAnUndoneEpoch(t *testing.T) {
+	const first = 1 << 20
+	epoch, number := stream.Epoch{Number: first, FirstIndex: 1}, uint64(first)
+	for generation := range uint64(stream.MaxForks) {
+		undone := epoch.Restored(3 + generation)
+		undone.Number = number + 1
+		epoch = epoch.Restored(3+generation).Recalling(stream.Branch{}, undone, stream.Branch{})
+		epoch.Number, number = number+2, number+2
+		if err := (subscribe.Position{Index: 3, Epoch: first}).Prove(epoch, stream.Branch{}); err != nil {
+			t.Fatalf("with %d ancestors: %v", generation+1, err)
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 		// A silent core may be one that is about to wait, and those that have just founded are about to serve.
 		if f.firstRank == 0 && len(waiting) == 0 && (late || len(f.silent()) == 0 && len(f.serving()) > 0) {
 			result, err := f.announce(ctx)
-			return result, errors.Join(err, f.checkAnyServes())
+			return result, errors.Join(err, f.checkAnyServes(), f.checkNotOutranked(result.History))
 		}
 		if late {
 			return Founded{}, fmt.Errorf("the cores have not founded the history yet, and it is safe to run this again:\n%s", f.describe())
@@ -248,6 +248,16 @@ func (f *founder) checkAnyServes() error {
 		return fmt.Errorf("no core waits for a signature, and none serves:\n%s", f.describe())
 	}
 	return nil
+}
+
+func (f *founder) checkNotOutranked(history record.History) error {
+	var outranked bool
+	err := f.folder.updatePast(func(past *record.Past) { outranked = past.Outranks(history) })
+	if outranked {
+		return errors.New("a restore has replaced the history that these cores serve, and they stop for good once any node tells them. " +
+			"To keep their commands, restore every core from one of them. To start over, use 'tidewater format --authority'")
+	}
+	return err
 }
 
 // authorize hands the waiting cores a manifest. It signs another whenever a core has turned up at a new address.

@@ -27,8 +27,6 @@ type OldCores struct {
 	Founders []string
 	// Given are the operator's.
 	Given []string
-	// Vouched says that the operator has asked for the signature, and so answers for cores whose addresses are not known.
-	Vouched bool
 }
 
 // addresses returns each once.
@@ -82,7 +80,7 @@ func (f *Folder) locatesAll(o OldCores) (bool, error) {
 	return len(distinct(o.Given)) >= len(cores) || len(o.addresses()) >= len(cores)+replaced, nil
 }
 
-// WhyNotSign says why a restore or a format must leave its signature to Found, which can ask the operator and tell the
+// WhyNotSign says why a restore must leave its signature to Found, which can ask the operator and tell the
 // old cores. It returns "" only if each core's address is known, and none runs there. Cores may have been removed since
 // the backup, so a single one may be a majority.
 func (c Client) WhyNotSign(ctx context.Context, folder *Folder, old OldCores) (string, error) {
@@ -93,7 +91,7 @@ func (c Client) WhyNotSign(ctx context.Context, folder *Folder, old OldCores) (s
 	if err != nil {
 		return "", err
 	}
-	if !located && !old.Vouched {
+	if !located {
 		return "neither the sources nor --cores have every core's address, so cores may still run", nil
 	}
 	var targets []Target
