@@ -132,8 +132,8 @@ type ReadIndexResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of a committed command, or 0 if there is none.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// A state is current if it has applied the index, and its position has this epoch. It is next_epoch
-	// from format 6 on. Until then it is last_epoch, and a state that has applied more must have next_epoch.
+	// A state is current if it has applied the index, and its position has this epoch. After a blackout, until the next
+	// command, it lies between last_epoch and next_epoch. Before format 6, a state that has applied more must have next_epoch.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// No reader had seen a later lease time, or more restores, before the call. Both move without commands, so
 	// a state that acts on them is current only once it has seen these too. A node of v0.4.0 leaves them out.

@@ -589,6 +589,8 @@ type Sighting struct {
 	Visited []string `protobuf:"bytes,17,rep,name=visited,proto3" json:"visited,omitempty"`
 	// Only between nodes: the last that it was given, until it is given one on this connection.
 	Deposit *Deposit `protobuf:"bytes,18,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// Only between nodes: the names that have had workers, and no generation yet.
+	NewNames []string `protobuf:"bytes,19,rep,name=new_names,json=newNames,proto3" json:"new_names,omitempty"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -725,6 +727,13 @@ func (x *Sighting) GetVisited() []string {
 func (x *Sighting) GetDeposit() *Deposit {
 	if x != nil {
 		return x.Deposit
+	}
+	return nil
+}
+
+func (x *Sighting) GetNewNames() []string {
+	if x != nil {
+		return x.NewNames
 	}
 	return nil
 }
@@ -1117,9 +1126,7 @@ func (x *Roll) GetPosts() map[string]uint32 {
 type Deposit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By CORE/NAME.
-	Rolls map[string]*Roll `protobuf:"bytes,1,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Whether those are all.
-	Whole         bool `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
+	Rolls         map[string]*Roll `protobuf:"bytes,1,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,20 +1168,15 @@ func (x *Deposit) GetRolls() map[string]*Roll {
 	return nil
 }
 
-func (x *Deposit) GetWhole() bool {
-	if x != nil {
-		return x.Whole
-	}
-	return false
-}
-
 // A worker that reads at a standby.
 type Guest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Made of its holder and its instance, or 0 if it has no instance.
-	Badge         uint64 `protobuf:"fixed64,1,opt,name=badge,proto3" json:"badge,omitempty"`
-	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Badge     uint64 `protobuf:"fixed64,1,opt,name=badge,proto3" json:"badge,omitempty"`
+	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	Epoch     uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// What it reads, as in Roll's posts, if there is room.
+	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,6 +1232,75 @@ func (x *Guest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Guest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+// A post that is filled only if workers that have not given their keys read it.
+type Vacancy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// How many it lacks, and the badges of those workers.
+	Workers       uint32   `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	Candidates    []uint64 `protobuf:"fixed64,3,rep,packed,name=candidates,proto3" json:"candidates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vacancy) Reset() {
+	*x = Vacancy{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vacancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vacancy) ProtoMessage() {}
+
+func (x *Vacancy) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
+func (*Vacancy) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Vacancy) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Vacancy) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
+func (x *Vacancy) GetCandidates() []uint64 {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
 // Question asks a receiver where a subscription stands: now, and when it has applied an index or otherwise changes.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1241,7 +1312,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1324,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1337,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Question) GetName() string {
@@ -1309,6 +1380,8 @@ type Standing struct {
 	// The badges of the workers, as in Guest.
 	Counted []uint64 `protobuf:"fixed64,19,rep,packed,name=counted,proto3" json:"counted,omitempty"`
 	Guests  []*Guest `protobuf:"bytes,20,rep,name=guests,proto3" json:"guests,omitempty"`
+	// If there are any, nothing else makes it vacant.
+	Vacancies []*Vacancy `protobuf:"bytes,22,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1326,7 +1399,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1411,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1424,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -1448,6 +1521,13 @@ func (x *Standing) GetCounted() []uint64 {
 func (x *Standing) GetGuests() []*Guest {
 	if x != nil {
 		return x.Guests
+	}
+	return nil
+}
+
+func (x *Standing) GetVacancies() []*Vacancy {
+	if x != nil {
+		return x.Vacancies
 	}
 	return nil
 }
@@ -1549,7 +1629,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\x84\b\n" +
+	"\f_age_seconds\"\xa1\b\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1565,7 +1645,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x127\n" +
 	"\x05posts\x18\x10 \x03(\v2!.tidewater.v1.Sighting.PostsEntryR\x05posts\x12\x18\n" +
 	"\avisited\x18\x11 \x03(\tR\avisited\x12/\n" +
-	"\adeposit\x18\x12 \x01(\v2\x15.tidewater.v1.DepositR\adeposit\x12\x1f\n" +
+	"\adeposit\x18\x12 \x01(\v2\x15.tidewater.v1.DepositR\adeposit\x12\x1b\n" +
+	"\tnew_names\x18\x13 \x03(\tR\bnewNames\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
@@ -1629,22 +1710,28 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"PostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8f\x01\n" +
 	"\aDeposit\x126\n" +
-	"\x05rolls\x18\x01 \x03(\v2 .tidewater.v1.Deposit.RollsEntryR\x05rolls\x12\x14\n" +
-	"\x05whole\x18\x02 \x01(\bR\x05whole\x1aL\n" +
+	"\x05rolls\x18\x01 \x03(\v2 .tidewater.v1.Deposit.RollsEntryR\x05rolls\x1aL\n" +
 	"\n" +
 	"RollsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01\"n\n" +
 	"\x05Guest\x12\x14\n" +
 	"\x05badge\x18\x01 \x01(\x06R\x05badge\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"4\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"[\n" +
+	"\aVacancy\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x1e\n" +
+	"\n" +
+	"candidates\x18\x03 \x03(\x06R\n" +
+	"candidates\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd3\x05\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
@@ -1660,7 +1747,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x05posts\x18\x11 \x03(\v2!.tidewater.v1.Standing.PostsEntryR\x05posts\x12\x16\n" +
 	"\x06vacant\x18\x12 \x01(\bR\x06vacant\x12\x18\n" +
 	"\acounted\x18\x13 \x03(\x06R\acounted\x12+\n" +
-	"\x06guests\x18\x14 \x03(\v2\x13.tidewater.v1.GuestR\x06guests\x12\x1a\n" +
+	"\x06guests\x18\x14 \x03(\v2\x13.tidewater.v1.GuestR\x06guests\x123\n" +
+	"\tvacancies\x18\x16 \x03(\v2\x15.tidewater.v1.VacancyR\tvacancies\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +
@@ -1692,7 +1780,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -1709,60 +1797,62 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*Roll)(nil),                 // 12: tidewater.v1.Roll
 	(*Deposit)(nil),              // 13: tidewater.v1.Deposit
 	(*Guest)(nil),                // 14: tidewater.v1.Guest
-	(*Question)(nil),             // 15: tidewater.v1.Question
-	(*Standing)(nil),             // 16: tidewater.v1.Standing
-	nil,                          // 17: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 18: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 19: tidewater.v1.Sighting.CrewsEntry
-	nil,                          // 20: tidewater.v1.Sighting.GenerationsEntry
-	nil,                          // 21: tidewater.v1.Sighting.PostsEntry
-	nil,                          // 22: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 23: tidewater.v1.Poll.QuestionsEntry
-	nil,                          // 24: tidewater.v1.Poll.RollsEntry
-	nil,                          // 25: tidewater.v1.Roll.PostsEntry
-	nil,                          // 26: tidewater.v1.Deposit.RollsEntry
-	nil,                          // 27: tidewater.v1.Standing.PostsEntry
-	(*NodeStatus)(nil),           // 28: tidewater.v1.NodeStatus
+	(*Vacancy)(nil),              // 15: tidewater.v1.Vacancy
+	(*Question)(nil),             // 16: tidewater.v1.Question
+	(*Standing)(nil),             // 17: tidewater.v1.Standing
+	nil,                          // 18: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 19: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 20: tidewater.v1.Sighting.CrewsEntry
+	nil,                          // 21: tidewater.v1.Sighting.GenerationsEntry
+	nil,                          // 22: tidewater.v1.Sighting.PostsEntry
+	nil,                          // 23: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 24: tidewater.v1.Poll.QuestionsEntry
+	nil,                          // 25: tidewater.v1.Poll.RollsEntry
+	nil,                          // 26: tidewater.v1.Roll.PostsEntry
+	nil,                          // 27: tidewater.v1.Deposit.RollsEntry
+	nil,                          // 28: tidewater.v1.Standing.PostsEntry
+	(*NodeStatus)(nil),           // 29: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	7,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
 	8,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
 	10, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	17, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	18, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
 	2,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
 	4,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
 	10, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
 	3,  // 7: tidewater.v1.Hour.starts:type_name -> tidewater.v1.Start
-	28, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	29, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
 	9,  // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	18, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	19, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
 	4,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	19, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
-	20, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
-	21, // 14: tidewater.v1.Sighting.posts:type_name -> tidewater.v1.Sighting.PostsEntry
+	20, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
+	21, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
+	22, // 14: tidewater.v1.Sighting.posts:type_name -> tidewater.v1.Sighting.PostsEntry
 	13, // 15: tidewater.v1.Sighting.deposit:type_name -> tidewater.v1.Deposit
-	22, // 16: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	23, // 17: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	24, // 18: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
+	23, // 16: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	24, // 17: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	25, // 18: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
 	13, // 19: tidewater.v1.Poll.deposit:type_name -> tidewater.v1.Deposit
-	25, // 20: tidewater.v1.Roll.posts:type_name -> tidewater.v1.Roll.PostsEntry
-	26, // 21: tidewater.v1.Deposit.rolls:type_name -> tidewater.v1.Deposit.RollsEntry
-	27, // 22: tidewater.v1.Standing.posts:type_name -> tidewater.v1.Standing.PostsEntry
+	26, // 20: tidewater.v1.Roll.posts:type_name -> tidewater.v1.Roll.PostsEntry
+	27, // 21: tidewater.v1.Deposit.rolls:type_name -> tidewater.v1.Deposit.RollsEntry
+	28, // 22: tidewater.v1.Standing.posts:type_name -> tidewater.v1.Standing.PostsEntry
 	14, // 23: tidewater.v1.Standing.guests:type_name -> tidewater.v1.Guest
-	16, // 24: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	12, // 25: tidewater.v1.Sighting.PostsEntry.value:type_name -> tidewater.v1.Roll
-	15, // 26: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	12, // 27: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
-	12, // 28: tidewater.v1.Deposit.RollsEntry.value:type_name -> tidewater.v1.Roll
-	0,  // 29: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	5,  // 30: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 31: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	6,  // 32: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	31, // [31:33] is the sub-list for method output_type
-	29, // [29:31] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 24: tidewater.v1.Standing.vacancies:type_name -> tidewater.v1.Vacancy
+	17, // 25: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	12, // 26: tidewater.v1.Sighting.PostsEntry.value:type_name -> tidewater.v1.Roll
+	16, // 27: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	12, // 28: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
+	12, // 29: tidewater.v1.Deposit.RollsEntry.value:type_name -> tidewater.v1.Roll
+	0,  // 30: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	5,  // 31: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 32: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	6,  // 33: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	32, // [32:34] is the sub-list for method output_type
+	30, // [30:32] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1778,7 +1868,7 @@ func file_tidewater_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -645,6 +645,8 @@ type Subscriber struct {
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
 	// For a worker that asks for all keys only for a while: the prefixes that it applies.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
+	// Set by a guest until its own node has answered it. Then it reports here once without this. If it ends before, this node misses it.
+	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
 	ReadsFormat   uint32 `protobuf:"varint,15,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -709,6 +711,13 @@ func (x *Subscriber) GetApplies() []string {
 	return nil
 }
 
+func (x *Subscriber) GetStray() bool {
+	if x != nil {
+		return x.Stray
+	}
+	return false
+}
+
 func (x *Subscriber) GetReadsFormat() uint32 {
 	if x != nil {
 		return x.ReadsFormat
@@ -724,7 +733,9 @@ type ReportRequest struct {
 	// The epoch of the command before it. Without it, status cannot tell that a restore has undone that command.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For a worker that reads at another node: its prefixes, or one empty prefix for all keys.
-	Keys          []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Set in such a worker's last report. Without it, the worker counts as running while this connection is open.
+	Last          bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +796,13 @@ func (x *ReportRequest) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ReportRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type ReportResponse struct {
@@ -1477,14 +1495,15 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x8f\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xa5\x01\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
 	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x18\n" +
-	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +
-	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\x92\x01\n" +
+	"\aapplies\x18\x04 \x03(\tR\aapplies\x12\x14\n" +
+	"\x05stray\x18\x05 \x01(\bR\x05stray\x12!\n" +
+	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\xa6\x01\n" +
 	"\rReportRequest\x128\n" +
 	"\n" +
 	"subscriber\x18\x01 \x01(\v2\x18.tidewater.v1.SubscriberR\n" +
@@ -1492,7 +1511,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\tR\x04keys\"\x10\n" +
+	"\x04keys\x18\x04 \x03(\tR\x04keys\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"\x10\n" +
 	"\x0eReportResponse\"9\n" +
 	"\x15NewestSnapshotRequest\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x94\x01\n" +

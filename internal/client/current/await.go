@@ -98,7 +98,8 @@ var remedies = []struct{ reason, text string }{
 		"run tidewater retire DEPOT/NAME for those that have gone", progress.MaxNames, progress.MaxWorkers)},
 	{"unknown", "a restore may have lost the subscription or some of its workers: start all that belong there, " +
 		"and say so with tidewater expect DEPOT, or once for all cores with tidewater expect CORE"},
-	{"guest", "a worker reads there whose first address has not heard of it: start that node, or correct the address"},
+	{"guest", "a worker reads there whose first address has not heard of it: start that node, or correct the address. " +
+		"If it has ended, start it again and run tidewater retire STANDBY/NAME"},
 }
 
 // Await waits at a core, and at another if that one fails. It returns how many depots have applied the index.

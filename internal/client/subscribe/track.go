@@ -91,6 +91,7 @@ func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscribe
 	}
 	call := progress.Call{Life: ctx, Line: line, Keys: slices.Sorted(slices.Values(keys))}
 	reader := h.Progress.OpenCall(who, s.progressAt(s.at.Index), call)
+	h.Progress.SetStray(who, given.GetStray())
 	s.tracker = reader
 	return reader, nil
 }
@@ -105,7 +106,16 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
-	if undated := h.Progress.ReportFrom(rpc.Session(ctx), who, next, req.Msg.GetKeys()...); undated != nil {
+	line := rpc.Session(ctx)
+	if who.Name != "" {
+		line.Probe()
+	}
+	undated := h.Progress.ReportFrom(line, who, next, req.Msg.GetKeys()...)
+	h.Progress.SetStray(who, req.Msg.GetSubscriber().GetStray())
+	if req.Msg.GetLast() {
+		h.Progress.Leave(who)
+	}
+	if undated != nil {
 		h.date(ctx, undated, who.Holder, next.Index)
 	}
 	return connect.NewResponse(&v1.ReportResponse{}), nil
@@ -143,6 +153,11 @@ type reporter struct {
 	// follow reports to one node. It runs for each place below followed.
 	follow   func(place int)
 	followed int
+	// known says that the preferred node has answered. strayAt has the places that were told otherwise, until they hear of that.
+	known   atomic.Bool
+	strayAt sync.Map
+	// closed says that the next reports are the last.
+	closed bool
 }
 
 // ReportAs reports the progress of a new subscription to a Remote, until it is closed.
@@ -162,7 +177,7 @@ func (s *Subscription) ReportAs(opening context.Context, who progress.Subscriber
 			return
 		}
 		for wake.After(ctx, progress.ReportEvery) == nil {
-			if int64(place) == r.current.Load() {
+			if _, stray := r.strayAt.Load(place); stray || int64(place) == r.current.Load() {
 				r.report(ctx, place)
 			}
 		}
@@ -187,16 +202,27 @@ func (r *reporter) reportPromptly(ctx context.Context) {
 func (r *reporter) report(ctx context.Context, place int) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	next := r.next.Load()
+	next, who := r.next.Load(), r.at(place)
 	_, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
-		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch, Keys: r.keys}))
-	if err == nil && place == 0 { // The subscription itself says so when a node fails.
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next.Index, Epoch: next.Epoch, Keys: r.keys, Last: r.closed}))
+	switch {
+	case err != nil: // The subscription itself says so when a node fails.
+	case place == 0:
 		r.told = next
+		r.known.Store(true)
+	case !who.GetStray():
+		r.strayAt.Delete(place)
 	}
 }
 
+// at returns what to say of itself in a call that is about to be made.
 func (r *reporter) at(place int) *v1.Subscriber {
-	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0, ReadsFormat: uint32(stream.Latest)}
+	stray := place > 0 && r.who.Name != "" && !r.known.Load()
+	if stray {
+		r.strayAt.Store(place, true)
+		r.moved.Raise()
+	}
+	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0, Stray: stray, ReadsFormat: uint32(stream.Latest)}
 }
 
 // moveTo notes which node is read from, and returns how to subscribe to some keys there. r may be nil.
@@ -216,6 +242,12 @@ func (r *reporter) moveTo(place int, keys stream.Prefixes) *v1.Subscriber {
 	return who
 }
 
+func (r *reporter) Handed(block *stream.Signed) {
+	if block != nil && r.current.Load() == 0 {
+		r.known.Store(true)
+	}
+}
+
 func (r *reporter) Applied(next progress.Position) {
 	r.next.Store(next)
 	r.moved.Raise()
@@ -224,9 +256,16 @@ func (r *reporter) Applied(next progress.Position) {
 func (r *reporter) Close() {
 	r.stop()
 	r.tasks.Wait()
-	if r.who.Name != "" && r.next.Load() != r.told { // somebody may await its last commands
-		ctx, cancel := context.WithTimeout(r.remote.Life, stream.Promise)
-		defer cancel()
-		r.report(ctx, 0)
+	if r.who.Name == "" || r.next.Load() == r.told && r.followed == 1 {
+		return
 	}
+	// Somebody may await its last commands, and the preferred node may have no call whose end it would see.
+	ctx, cancel := context.WithTimeout(r.remote.Life, stream.Promise)
+	defer cancel()
+	r.closed = true
+	r.report(ctx, 0)
+	for place := range r.strayAt.Range {
+		r.tasks.Go(func() { r.report(ctx, place.(int)) })
+	}
+	r.tasks.Wait()
 }

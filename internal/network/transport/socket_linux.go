@@ -132,6 +132,9 @@ func (s *socket) Probe() {
 // Unanswered implements probed.
 func (s *socket) Unanswered() (since time.Duration, open bool) {
 	info := s.info()
+	if info.Notsent_bytes > 0 && info.Snd_wnd == 0 && info.Probes == 0 {
+		info.Last_ack_recv = 0 // A closed window is probed ever more seldom, and the last probe was answered.
+	}
 	return time.Duration(info.Last_ack_recv) * time.Millisecond, info.State == unix.BPF_TCP_ESTABLISHED
 }
 

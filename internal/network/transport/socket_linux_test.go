@@ -97,3 +97,26 @@ func TestAProbedSocketIsAnsweredUntilTheOtherEndLetsGo(t *testing.T) {
 		t.Error("it is open after the other end has closed")
 	}
 }
+
+func TestAMachineThatAnswersWithAClosedWindowIsNotSilent(t *testing.T) {
+	t.Parallel()
+	_, far := socketPair(t) // The near end never reads.
+	probed := far.(*socket)
+	probed.Probe()
+	go func() { _, _ = far.Write(make([]byte, 64<<20)) }()
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		before := probed.info()
+		since, open := probed.Unanswered()
+		after := probed.info()
+		if !open {
+			t.Fatal("the connection has ended")
+		}
+		seldom := time.Duration(before.Last_ack_recv)*time.Millisecond > 2*ProbeEvery
+		if seldom && after.Probes == 0 && after.Last_ack_recv >= before.Last_ack_recv {
+			if since > 2*ProbeEvery {
+				t.Errorf("it has answered every probe, and counts as silent for %v", since)
+			}
+			return
+		}
+	}
+}

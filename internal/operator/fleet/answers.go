@@ -5,6 +5,7 @@ package fleet
 import (
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -100,8 +101,8 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 	}
 	news, wait := map[uint64]*v1.Standing{}, lookSeldom
 	for number, q := range a.open {
-		company := a.board.Company(q.GetName())
-		s := answer{Standing: a.board.Standing(q.GetName())}
+		company, standing := a.board.Company(q.GetName())
+		s := answer{Standing: standing}
 		if q.GetIndex() == 0 {
 			s.running, s.unsure = a.board.Running(q.GetName(), q.askedAt)
 		}
@@ -119,7 +120,10 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 				Running: s.running, Unsure: s.unsure, Posts: company.Posts, Vacant: s.Vacant, Counted: company.Counted,
 			}
 			for _, g := range company.Guests {
-				news[number].Guests = append(news[number].Guests, &v1.Guest{Badge: g.Badge, NextIndex: g.Index, Epoch: g.Epoch})
+				news[number].Guests = append(news[number].Guests, &v1.Guest{Badge: g.Badge, NextIndex: g.Index, Epoch: g.Epoch, Prefixes: g.Prefixes})
+			}
+			for _, v := range company.Vacancies {
+				news[number].Vacancies = append(news[number].Vacancies, &v1.Vacancy{Prefix: v.Prefix, Workers: v.Workers, Candidates: v.Candidates})
 			}
 		}
 	}
@@ -141,9 +145,10 @@ func (q *question) isNews(s answer) bool {
 // isOther reports whether a company differs from the last in more than such progress.
 func (q *question) isOther(c progress.Company) bool {
 	alike := func(a, b progress.Guest) bool {
-		return a.Badge == b.Badge && a.Epoch == b.Epoch && (a.Index > q.GetIndex()) == (b.Index > q.GetIndex())
+		return a.Badge == b.Badge && a.Epoch == b.Epoch && slices.Equal(a.Prefixes, b.Prefixes) && (a.Index > q.GetIndex()) == (b.Index > q.GetIndex())
 	}
-	return !maps.Equal(c.Posts, q.company.Posts) || !slices.Equal(c.Counted, q.company.Counted) || !slices.EqualFunc(c.Guests, q.company.Guests, alike)
+	return !maps.Equal(c.Posts, q.company.Posts) || !slices.Equal(c.Counted, q.company.Counted) || !slices.EqualFunc(c.Guests, q.company.Guests, alike) ||
+		!reflect.DeepEqual(c.Vacancies, q.company.Vacancies)
 }
 
 // sendAnswers uses as many frames as they need. A failure ends the connection.

@@ -4,6 +4,9 @@ package fleet
 // Its zone is then not known, so the nodes of all zones are asked.
 
 import (
+	"slices"
+	"strings"
+
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/stream"
@@ -30,6 +33,23 @@ func (t *tally) judgeGuests(epoch stream.Epoch, branch stream.Branch) map[string
 		}
 	}
 	return late
+}
+
+// guestsFill reports whether there are vacancies, and the standbys show that workers read the keys of each. It needs the mutex.
+func (t *tally) guestsFill(vacancies []*v1.Vacancy) bool {
+	for _, v := range vacancies {
+		covers := func(prefix string) bool { return strings.HasPrefix(v.GetPrefix(), prefix) }
+		readers := map[uint64]bool{}
+		for _, badge := range v.GetCandidates() {
+			if slices.ContainsFunc(t.guestKeys[badge], covers) {
+				readers[badge] = true
+			}
+		}
+		if uint32(len(readers)) < v.GetWorkers() {
+			return false
+		}
+	}
+	return len(vacancies) > 0
 }
 
 // eachWord gives those of all zones. It needs the mutex.

@@ -93,7 +93,7 @@ func (v *View) takeAnswers(src *source, answers map[uint64]*v1.Standing) {
 				Answered: true, NextIndex: s.GetNextIndex(), Epoch: s.GetEpoch(), Holder: s.GetHolder(), Present: s.GetPresent(),
 				Workers: s.GetWorkers(), MostWorkers: s.GetMostWorkers(), Anonymous: s.GetAnonymous(), Crowded: s.GetCrowded(),
 				Running: s.GetRunning(), Unsure: s.GetUnsure(),
-				Posts: s.GetPosts(), Vacant: s.GetVacant(), Counted: s.GetCounted(), Guests: s.GetGuests(),
+				Posts: s.GetPosts(), Vacant: s.GetVacant(), Counted: s.GetCounted(), Guests: s.GetGuests(), Vacancies: s.GetVacancies(),
 			})
 		}
 	}
@@ -126,7 +126,7 @@ func (q *inquiry) note(src *source, s *v1.Standing) {
 	s.Lost, s.Unrecorded = !src.live, src.unrecorded[key] != 0
 	s.MostWorkers = max(s.GetMostWorkers(), q.crews[key].Workers)
 	if posts := facts.Posts(s.GetPosts()); posts.Lacks(q.crews[key].Posts) {
-		s.Posts, s.Vacant = posts.Join(q.crews[key].Posts), true
+		s.Posts, s.Vacant, s.Vacancies = posts.Join(q.crews[key].Posts), true, nil
 	}
 	s.Visited = slices.Contains(src.last.GetVisited(), q.GetName())
 	q.untold[src] = s

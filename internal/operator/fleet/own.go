@@ -106,7 +106,9 @@ func (v *View) followRoster(forgotten generations) {
 			board.Recall(name, progress.Roll{Generation: uint64(g), Most: m.Workers[name], Posts: m.Posts[name]})
 		case forgotten[name] != g:
 			forgotten[name] = g
-			board.Forget(name)
+			if !board.Rolls()[name].IsNew() {
+				board.Forget(name)
+			}
 		}
 	}
 	for name, holder := range m.Holders {

@@ -197,6 +197,9 @@ func (r *Reporter) addRolls(to *v1.Sighting) {
 		if roll.Most > 1 {
 			to.Crews[name] = roll.Most
 		}
+		if roll.IsNew() {
+			to.NewNames = append(to.NewNames, name)
+		}
 		if roll.Generation != 0 {
 			to.Generations[name] = roll.Generation
 		}

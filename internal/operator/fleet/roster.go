@@ -63,15 +63,15 @@ func (v *View) countRestores() uint64 {
 
 // note takes what a report shows to be running, and returns the poll that brings the
 // receiver's own list of subscriptions in line. A retirement yields only to a report that
-// answers a later poll, since an earlier one may tell of the time before, or to a receiver that
-// recalls more than a restored roster does. It needs the mutex.
+// answers a later poll, since an earlier one may tell of the time before, to a receiver that
+// recalls more than a restored roster does, or to workers that it cannot have been about. It needs the mutex.
 func (v *View) note(roster facts.Roster, src *source, recallsMore bool) *v1.Poll {
 	s := src.last.GetStatus()
 	receiver, poll, listed, told := s.GetName(), &v1.Poll{}, map[string]bool{}, generations{}
 	runs := func(subscription string, alive bool) (retired bool) {
 		key := keyOf(receiver, subscription)
 		g := roster.Of(key)
-		if g.Retired() && !recallsMore && (!alive || src.told[key] != g) {
+		if g.Retired() && !recallsMore && !slices.Contains(src.last.GetNewNames(), subscription) && (!alive || src.told[key] != g) {
 			told[key] = g
 			return true
 		}

@@ -39,6 +39,8 @@ type tally struct {
 	depots map[string]*depot
 	// elsewhere has those that run in other zones than the one that is awaited.
 	elsewhere map[string]*depot
+	// guestKeys has, by badge, the prefixes that each guest was last said to read.
+	guestKeys map[uint64][]string
 }
 
 // informant is a core that passes answers on.
@@ -84,7 +86,7 @@ type word struct {
 }
 
 func newTally(a current.Arrival) *tally {
-	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}, elsewhere: map[string]*depot{}}
+	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}, elsewhere: map[string]*depot{}, guestKeys: map[uint64][]string{}}
 }
 
 func (t *tally) addCore(name string) *informant {
@@ -102,6 +104,11 @@ func (core *informant) take(news []*v1.Standing) error {
 	defer t.news.Raise()
 	core.heard, core.telling = true, true
 	for _, s := range news {
+		for _, guest := range s.GetGuests() {
+			if len(guest.GetPrefixes()) > 0 {
+				t.guestKeys[guest.GetBadge()] = guest.GetPrefixes()
+			}
+		}
 		depots := t.depots
 		if t.Zone != "" && s.GetZone() != t.Zone {
 			depots = t.elsewhere
@@ -294,7 +301,7 @@ func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch 
 		case w.GetAnonymous() && (reached || w.GetPresent()):
 			late.Reason = reasonAnonymous
 		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name], d.formerWorkers),
-			reached && (w.GetVacant() || posts.Lacks(m.Posts[t.Name]) || posts.Lacks(d.formerPosts)):
+			reached && (w.GetVacant() && !t.guestsFill(w.GetVacancies()) || posts.Lacks(m.Posts[t.Name]) || posts.Lacks(d.formerPosts)):
 			late.Reason = reasonShort
 		case reached:
 			w.counted = true

@@ -175,9 +175,11 @@ func (b *Board) ReportFrom(line Line, who Subscriber, next Position, keys ...str
 	}
 	switch {
 	case len(readers) == 1:
+		defer readers[0].watchReports(now, line)
 		return b.report(now, readers[0], next, keys)
 	case len(readers) == 0 && who.Name != "":
 		r := b.add(now, who)
+		r.watchReports(now, line)
 		defer b.succeed(now, r)
 		return b.report(now, r, next, keys)
 	}
@@ -246,8 +248,15 @@ func (b *Board) prune(now time.Duration) {
 			used[r.who.Name] = true
 		}
 	}
+	var strays []*Reader
 	b.remove(func(r *Reader) bool {
 		switch {
+		case r.stray && !r.settled:
+			gone := !r.present(now) && !r.probe(now)
+			if gone {
+				strays = append(strays, r)
+			}
+			return gone
 		case r.who.Name == "":
 			return r.open == 0
 		case r.present(now):
@@ -257,6 +266,9 @@ func (b *Board) prune(now time.Duration) {
 		}
 		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now)
 	})
+	for _, r := range strays {
+		b.adopt(now, r)
+	}
 }
 
 // Beyond returns how many commands exist after an index, and for how long the first has been known.

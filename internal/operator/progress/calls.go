@@ -123,7 +123,8 @@ func (r *Reader) begin(now time.Duration, call Call) {
 	if r.who.Instance == 0 && r.pageEnd != 0 && r.call.Line != call.Line {
 		r.earlier = append(r.earlier, word{r.applied.Load(), r.heardAt})
 	}
-	r.duty = dutyOf(call.Keys)
+	r.duty, r.reportLine, r.reportsSince, r.done = dutyOf(call.Keys), nil, 0, false
+	r.takeLine(call.Line)
 	r.call, r.keepsLine, r.pageEnd, r.succeeded = call, r.call.Line == call.Line, 0, false
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // Company is who uses a name at a node.
@@ -18,6 +19,8 @@ type Company struct {
 	// Counted has the badges of the workers.
 	Counted []uint64
 	Guests  []Guest
+	// Vacancies has all of the name, or none.
+	Vacancies []Vacancy
 }
 
 // Guest is how far one is known to have got.
@@ -25,19 +28,30 @@ type Guest struct {
 	Position
 	// Badge is the same at every node. It is 0 for one without an instance.
 	Badge uint64
+	// Prefixes are those of its posts, if they are known and there is room.
+	Prefixes []string
 }
 
-// Company returns that of a name. A later Standing accounts for its posts and its workers.
-func (b *Board) Company(name string) (all Company) {
+// Company returns that of a name, with a Standing that accounts for its posts and its workers.
+func (b *Board) Company(name string) (all Company, s Standing) {
 	now := b.lock()
 	defer b.mu.Unlock()
+	s = b.standing(now, name)
 	if c := b.crews[name]; c != nil {
-		all.Posts = c.Posts
+		all.Posts, all.Vacancies = c.Posts, c.vacancies(b.workers(name))
+		if c.strayed {
+			all.Guests = []Guest{{}}
+		}
 	}
+	room := keysBytes
 	for _, r := range b.readers {
 		switch {
 		case r.visits == name && (r.present(now) || r.probe(now)):
-			all.Guests = append(all.Guests, Guest{slowest(r.positions(now)), r.who.badge()})
+			guest := Guest{Position: slowest(r.positions(now)), Badge: r.who.badge()}
+			if r.who.ReadsFormat < uint32(stream.Format6) { // a later Go reader tells its own node
+				guest.Prefixes, room = r.duty.within(room)
+			}
+			all.Guests = append(all.Guests, guest)
 		case r.who.Name == name && r.isWorker() && r.who.Instance != 0:
 			all.Counted = append(all.Counted, r.who.badge())
 		}
@@ -45,7 +59,7 @@ func (b *Board) Company(name string) (all Company) {
 	if len(all.Guests) > MaxWorkers {
 		all.Guests = []Guest{{}} // One that has applied nothing stands for them.
 	}
-	return all
+	return all, s
 }
 
 func (who Subscriber) badge() uint64 {

@@ -44,8 +44,24 @@ type crew struct {
 	byHolder map[string]uint32
 	// crowded says that a worker found no room.
 	crowded bool
-	// vacant is as in Standing, at the last count.
-	vacant bool
+	// unfilled and vacant are what staff.unfilled gave at the last count.
+	unfilled facts.Posts
+	vacant   bool
+	// strayed says that Most includes a stray, whose zone is not known.
+	strayed bool
+	// next counts only those that have run since askedAt, when a core last asked who does. A recount
+	// begins with it, since workers may come and go before word of the retirement arrives. It may be nil.
+	next    *crew
+	askedAt time.Duration
+}
+
+// IsNew reports whether the name has had workers, and the roster is not known to have it. No retirement is known to be about them.
+func (r Roll) IsNew() bool { return r.Generation == 0 && r.Most > 0 }
+
+func (b *Board) beginRecount(name string, asked time.Duration) {
+	if c := b.crews[name]; c != nil && asked > c.askedAt {
+		c.next, c.askedAt = &crew{byHolder: map[string]uint32{}}, asked
+	}
 }
 
 // count brings a name's record up to date, and returns how many of its workers have run at once.
@@ -54,11 +70,26 @@ func (b *Board) count(now time.Duration, name string) (together uint32) {
 	if c == nil {
 		return 0
 	}
+	workers := b.workers(name)
+	for _, r := range workers {
+		r.probe(now)
+	}
+	together, grown := c.count(workers)
+	if grown {
+		b.announce()
+	}
+	if c.next != nil {
+		c.next.count(slices.DeleteFunc(workers, func(r *Reader) bool { return !r.ranSince(c.askedAt) }))
+	}
+	return together
+}
+
+// count also reports whether the roll has grown.
+func (c *crew) count(workers []*Reader) (together uint32, grown bool) {
 	// Doubt counts towards the most that have run, and only evidence towards those that do.
 	possible, proven, seen := map[string][]life{}, map[string][]life{}, map[Subscriber]bool{}
-	workers, possibleStaff, provenStaff := b.workers(name), staff{}, staff{}
+	possibleStaff, provenStaff := staff{}, staff{}
 	for _, r := range slices.Backward(workers) {
-		r.probe(now)
 		if r.life.from == 0 {
 			continue
 		}
@@ -72,10 +103,9 @@ func (b *Board) count(now time.Duration, name string) (together uint32) {
 		seen[r.who] = true
 	}
 	if posts := possibleStaff.posts(c.Posts, workers); c.Posts.Lacks(posts) {
-		c.Posts = posts
-		b.announce()
+		c.Posts, grown = posts, true
 	}
-	c.vacant = !provenStaff.fills(c.Posts)
+	c.unfilled, c.vacant = provenStaff.unfilled(c.Posts)
 	for holder, lives := range possible {
 		together += atOnce(proven[holder])
 		c.byHolder[holder] = max(c.byHolder[holder], atOnce(lives))
@@ -85,11 +115,10 @@ func (b *Board) count(now time.Duration, name string) (together uint32) {
 		most += count
 	}
 	if most > c.Most {
-		c.Most = most
-		b.announce()
+		c.Most, grown = most, true
 	}
 	assert.That(together <= c.Most, "every worker that runs is on the roll")
-	return together
+	return together, grown
 }
 
 // workers returns the readers that count for a name.
@@ -163,17 +192,24 @@ func (b *Board) Forget(name string) {
 
 // recount clears a name's record, and begins it anew with the workers that run, if any.
 func (b *Board) recount(now time.Duration, name string, runs func(*Reader) bool) {
+	old := b.crews[name]
 	delete(b.crews, name)
 	delete(b.holders, name)
 	b.crowded = false
 	b.changed.Raise()
 	workers := b.workers(name)
 	for _, r := range workers {
+		r.reportLine = nil
 		r.forgotten, r.forgottenAt = !runs(r), now
 	}
 	b.remove(func(r *Reader) bool { return r.forgotten && r.open == 0 && r.ended })
 	for _, r := range slices.DeleteFunc(workers, func(r *Reader) bool { return r.forgotten }) {
 		b.admit(now, r)
+	}
+	if old != nil && old.next != nil && old.next.Most > 0 {
+		b.expect(now, name)
+		c := b.crews[name]
+		c.Most, c.Posts = max(c.Most, old.next.Most), c.Posts.Join(old.next.Posts)
 	}
 	b.prune(now)
 }

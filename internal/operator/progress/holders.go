@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
 )
@@ -28,10 +29,14 @@ type Standing struct {
 func (b *Board) Standing(name string) Standing {
 	now := b.lock()
 	defer b.mu.Unlock()
+	return b.standing(now, name)
+}
+
+func (b *Board) standing(now time.Duration, name string) Standing {
 	b.prune(now)
 	s := Standing{Holder: b.holders[name], Crew: Crew{Workers: b.count(now, name), Crowded: b.crowded}}
 	if c := b.crews[name]; c != nil {
-		s.Most, s.Crowded, s.Vacant = c.Most, c.crowded || c.Posts.Overflowed(), c.vacant
+		s.Most, s.Crowded, s.Vacant = c.Most, c.crowded || c.Posts.Overflowed(), len(c.unfilled) > 0
 	}
 	var positions []Position
 	for _, r := range b.readers {

@@ -65,14 +65,17 @@ func (r *Reader) probe(now time.Duration) bool {
 		r.life.until = r.board.moment(now)
 		return true
 	}
-	if r.call.Line == nil || r.ended || (r.open > 0 && r.call.Life.Err() != nil) {
-		return false
+	line := r.reportLine
+	if line == nil {
+		if line = r.call.Line; line == nil || r.ended || (r.open > 0 && r.call.Life.Err() != nil) {
+			return false
+		}
 	}
-	since, open := r.call.Line.Unanswered()
+	since, open := line.Unanswered()
 	if open {
 		r.life.until = max(r.life.until, now-since-endTakes)
 	} else if r.open == 0 {
-		r.call.Line, r.call.Life = nil, nil // or they would pin the connection's buffers
+		r.call.Line, r.call.Life, r.reportLine = nil, nil, nil // or they would pin the connection's buffers
 	}
 	return open && since < MissedAfter
 }
@@ -97,15 +100,22 @@ func (b *Board) Running(name string, since time.Time) (running uint32, unsure bo
 	now := b.lock()
 	defer b.mu.Unlock()
 	asked := since.Sub(b.started)
+	b.beginRecount(name, asked)
 	for _, r := range b.readers {
 		if r.who.Name != name || r.who.Guest || r.left || (!r.probe(now) && !r.present(now)) {
 			continue
 		}
-		if max(r.life.until, r.life.lastWord) >= asked {
+		if r.ranSince(asked) {
 			running++
 		} else {
 			unsure = true
 		}
 	}
 	return running, unsure
+}
+
+// ranSince reports whether a worker has shown life since a time. A line that it has
+// only reported on does not count, so that an operator can retire one that has left it open.
+func (r *Reader) ranSince(at time.Duration) bool {
+	return r.life.lastWord >= at || r.life.until >= at && r.reportsSince == 0
 }

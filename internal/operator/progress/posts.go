@@ -105,14 +105,3 @@ func (s staff) posts(recorded facts.Posts, workers []*Reader) facts.Posts {
 func hasRoom(posts facts.Posts) bool {
 	return !posts.Overflowed() && posts.Bytes() <= facts.MaxPostsBytes/2
 }
-
-// fills takes a worker that reads at a standby, and does not report its keys, to have kept them.
-func (s staff) fills(posts facts.Posts) bool {
-	for post, needed := range posts {
-		holder, _, _ := strings.Cut(post, "/")
-		if atOnce(append(s.at(post), s[holder]...)) < needed {
-			return false
-		}
-	}
-	return true
-}

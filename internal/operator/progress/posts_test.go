@@ -89,11 +89,9 @@ func TestAWorkerThatReportsNoKeysFillsNoPost(t *testing.T) {
 	run(t, func(r *rig) {
 		r.Recall("billing", Roll{Posts: facts.Posts{"ada/west/": 1}})
 		r.work(1)
-		var failure error
 		if !r.Standing("billing").Vacant {
-			failure = errors.New("a worker that may read any keys stands in for the one of west/")
+			t.Error("a worker that may read any keys stands in for the one of west/")
 		}
-		knownbug.Always(r.t, "`await` can lose track of a worker's keys until all is upgraded", failure)
 	})
 }
 
@@ -106,10 +104,28 @@ func TestASilentGuestCountsWhileItHoldsItsLine(t *testing.T) {
 		call.Close()
 		for _, want := range []int{1, 0} {
 			time.Sleep(time.Minute)
-			if shown := r.status(0).GetProgress(); len(shown) > 0 || len(r.Company("billing").Guests) != want {
-				t.Errorf("status has %v, and await %v", shown, r.Company("billing"))
+			shown := r.status(0).GetProgress()
+			if company, _ := r.Company("billing"); len(shown) > 0 || len(company.Guests) != want {
+				t.Errorf("status has %v, and await %v", shown, company)
 			}
 			held.closed = true
 		}
+	})
+}
+
+func TestAnOldReaderOfSomeKeysStandsInForNoneOfAll(t *testing.T) {
+	run(t, func(r *rig) {
+		for i, keys := range [][]string{nil, {"west/"}} {
+			who := worker(uint64(i + 1))
+			who.ReadsFormat = uint32(stream.Format5)
+			call := r.OpenCall(who, Position{1, 7}, Call{Keys: keys})
+			r.flow(time.Minute, func() { r.Report(who, Position{r.last + 1, 7}) })
+			call.Close()
+		}
+		var failure error
+		if !r.Standing("billing").Vacant {
+			failure = errors.New("nobody reads the keys beside west/ any more")
+		}
+		knownbug.Always(r.t, "`await` can lose track of a worker's keys until all is upgraded", failure)
 	})
 }

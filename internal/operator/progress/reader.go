@@ -21,6 +21,7 @@ type Reader struct {
 	duty duty
 	// visits is the name of a guest, also of one that is shown without it.
 	visits string
+	away
 	// wanted is its name, while the board has no room for that.
 	wanted string
 	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
@@ -105,7 +106,7 @@ func (r *Reader) Close() {
 	r.ended = r.open == 0 && r.pageEnd == 0
 	r.left = r.ended
 	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
-	if r.who.Name == "" || r.forgotten && r.ended {
+	if r.who.Name == "" && !r.stray || r.forgotten && r.ended {
 		b.remove(func(other *Reader) bool { return other == r })
 	}
 }

@@ -21,18 +21,18 @@ func (c *cluster) wrongYes(client *tidewater.Client, index uint64) error {
 	return nil
 }
 
-func TestAwaitMissesAWorkerThatEndedBeforeItReachedItsFirstAddress(t *testing.T) {
+func TestAwaitMissesAStrayThatEndsWithItsStandby(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		client := c.dial()
+		c := newCluster(t, 1)
+		client, own, standby := c.dial(), c.startDepot("own", ""), c.startDepot("standby", "")
 		c.startDispatcher(c.startDepot("steady", "").Reader)
+		c.must(own.Close())
+		guest := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
 		time.Sleep(enrolment)
-		c.stop(0)
-		guest := c.startDispatcher(c.subscriber(c.addresses...).Reader)
-		time.Sleep(enrolment)
+		c.must(standby.Close())
 		guest.stop()
 		c.submit(client, 1, 10)
-		knownbug.Always(t, "`await` does not miss a worker that ended before it reached its first address", c.wrongYes(client, 1))
+		knownbug.Always(t, "`await` can lose a worker that never reached its first address", c.wrongYes(client, 1))
 	})
 }
 
