@@ -12,3 +12,6 @@ By reading, word of a loss also outlasted its epoch by up to 2 s. It now ends wi
 A hostile neighbor can still replay a run of ticks, as docs/security.md says.
 
 **Test.** `TestAReceiverThatHasJustStartedTakesNoOldTickForAVerdict`.
+
+The same test found that such a tick also let an empty page say that the stream was idle. A page is now `stale` until a second word or a core bears the first out
+(`TestAnOldTickDoesNotMakeANewReceiverCallTheStreamIdle`). Status may still say `ready` for those 2 s.

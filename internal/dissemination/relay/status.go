@@ -22,7 +22,7 @@ func (r *Relay) Progress() *progress.Board { return r.progress }
 func (r *Relay) stale() bool {
 	now := r.lock()
 	defer r.unlock()
-	return r.outOfTouch(now)
+	return r.outOfTouch(now) || now >= stream.Promise && r.hasOnlyFirstWord()
 }
 
 // outOfTouch reports whether the node has had no word from a majority for stream.Promise, which one

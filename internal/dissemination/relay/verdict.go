@@ -33,6 +33,12 @@ func (r *Relay) hear(now time.Duration) {
 	r.heardAt = now
 }
 
+// hasOnlyFirstWord reports whether nothing has borne out a receiver's first.
+func (r *Relay) hasOnlyFirstWord() bool {
+	t := r.trust
+	return t.starting && t.sureAt != 0 && r.heardAt-(t.sureAt-rivalPatience) < tickInterval/2
+}
+
 // hearCore takes a core's Status, which follows its tick. That of a core in touch is no older than the receiver.
 func (t *trust) hearCore(s *gossip.Status) {
 	if t.starting && isInTouch(s) {

@@ -3,12 +3,20 @@ package relay_test
 import (
 	"context"
 	"errors"
+	"net"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -99,4 +107,33 @@ func TestAReceiverThatHasJustStartedTakesNoOldTickForAVerdict(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnOldTickDoesNotMakeANewReceiverCallTheStreamIdle(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		f.commit(1, 1)
+		time.Sleep(stream.Promise)
+		f.SetLive(false)
+		time.Sleep(5 * stream.Promise)
+		slow := &stickyNetwork{Network: f.Network}
+		slow.stuck.Shut()
+		r := f.receiverWith(tidewater.ReceiverConfig{Seeds: f.Addresses}, nil, coretest.ReceiverOn(slowDials{f.Network, slow}))
+		time.AfterFunc(stream.Promise/4, slow.stuck.Open)
+		caller := transport.HTTPClientUntil(f.ctx, f.Credentials(identity.Client, "app"), f.Network, identity.Receiver)
+		page, err := tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+r.Addr()).Read(f.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: 2}))
+		if err != nil || !page.Msg.GetStale() {
+			t.Errorf("with no core in touch, the page is %v, and the error %v", page, err)
+		}
+	})
+}
+
+// slowDials listens on one network, and dials on another.
+type slowDials struct {
+	transport.Network
+	slow transport.Network
+}
+
+func (n slowDials) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	return n.slow.Dial(ctx, addr)
 }
