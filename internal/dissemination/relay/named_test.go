@@ -107,13 +107,17 @@ func TestANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
 
 func testANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
 	f := newFleet(t, 1, 8)
-	own, standIn := f.receiver(), f.receiver()
+	own, standIn, failing := f.receiver(), f.receiver(), f.receiver()
 	f.commit(1, 3)
-	atHome, away := f.subscriber(own.Addr(), standIn.Addr()), f.subscriber("127.0.0.1:1", standIn.Addr())
-	f.app(atHome.Named("app"), tidewater.From(1)).readTo(3, 1)
-	f.app(away.Named("app"), tidewater.From(1)).readTo(3, 1)
+	atHome, away := f.subscriber(own.Addr(), standIn.Addr()), f.subscriber(failing.Addr(), standIn.Addr())
+	guest := f.app(away.Named("app"), tidewater.From(1))
+	guest.readTo(3, 1)
+	_ = failing.Close()
+	f.commit(1, 3)
+	f.app(atHome.Named("app"), tidewater.From(1)).readTo(6, 1)
+	guest.readTo(6, 1)
 	for _, r := range []*tidewater.Receiver{own, standIn} {
-		f.awaitProgress(r, "app", "to report", func(p *v1.Progress) bool { return p.GetNextIndex() == 3 && p.GetHolder() == "app" })
+		f.awaitProgress(r, "app", "to report", func(p *v1.Progress) bool { return p.GetNextIndex() == 6 && p.GetHolder() == "app" })
 	}
 	_, _ = atHome.Close(), away.Close()
 	f.await("the application to be missed", func() bool { return own.Status().GetState() == "unattended" })
