@@ -251,20 +251,11 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 func (s *Subscription) tellPosition(page *v1.ReadResponse, run Run) {
 	page.CurrentEpoch = 0
 	if run.Count > 0 || s.proved || run.From == 1 || page.Epoch == 0 {
-		page.Epoch, page.Proof = s.epochAfter(run), run.Proof
+		page.Epoch, page.Proof = run.EpochNumber(), run.Proof
 	}
 	if epoch := run.SoleEpoch(run.EpochNumber()); epoch != page.Epoch {
 		page.CurrentEpoch = epoch
 	}
-}
-
-// epochAfter returns the epoch for a caller to store after a run. It is that of a read index if a proof
-// vouches for the commands, since the next blackout makes the cluster forget a branch of only empty blocks.
-func (s *Subscription) epochAfter(run Run) uint64 {
-	if s.proved || run.From == 1 {
-		return run.SoleEpoch(run.EpochNumber())
-	}
-	return run.EpochNumber()
 }
 
 // nextOrDoubt follows a wait that has left a page empty. Unless the page has moved across other keys, it would say that

@@ -70,31 +70,19 @@ func TestAReadIndexIsAPositionAfterABlackout(t *testing.T) {
 	})
 }
 
-func TestACallerWithAProofGetsTheEpochOfAReadIndexWithoutACommand(t *testing.T) {
+func TestAnIdlePageTellsTheEpochOfAReadIndexAndLeavesTheCallerItsOwn(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		at := c.advance()
-		unproved := at.Epoch
-		for range 2 {
-			c.blackout()
-			goal, err := c.dial().ReadIndex(c.ctx)
-			c.must(err)
-			caller := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Core)
-			service := tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+c.addresses[0])
-			call, err := service.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
-			c.must(err)
-			for call.Receive() && call.Msg().GetEpoch() != goal.Epoch {
-			}
-			c.must(errors.Join(call.Err(), call.Close()))
-			page, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
-			c.must(err)
-			if at.Epoch = page.Msg.GetEpoch(); at.Epoch != goal.Epoch || page.Msg.GetProof() != at.Proof {
-				t.Errorf("with a proof the page is %v, and the read index %+v", page.Msg, goal)
-			}
-			page, err = service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: at.Index, Epoch: unproved}))
-			c.must(err)
-			if page.Msg.GetEpoch() != unproved || page.Msg.GetCurrentEpoch() != goal.Epoch {
-				t.Errorf("without a proof the page is %v, and the read index %+v", page.Msg, goal)
+		c.blackout()
+		goal, err := c.dial().ReadIndex(c.ctx)
+		c.must(err)
+		caller := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Core)
+		service := tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+c.addresses[0])
+		for _, proof := range []string{at.Proof, ""} {
+			page, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: proof}))
+			if c.must(err); page.Msg.GetEpoch() != at.Epoch || page.Msg.GetCurrentEpoch() != goal.Epoch {
+				t.Errorf("from %+v the page is %v, and the read index %+v", at, page.Msg, goal)
 			}
 		}
 	})
