@@ -18,6 +18,10 @@ ahead who have not asked, for the other three quarters. So a dead waiter costs 2
 - Begin the turns anew when a request comes late. With many waiters, somebody is on time whenever the outage ends.
 - Begin anew whenever the first waiter goes. A caller who polls then makes a thousand dead waiters cost minutes.
 
+**What the fix broke.** A test by a model ran a job that waits 1 s under a fresh id, and keeps its place when that runs out. Each run became
+the next one's dead waiter, for a day. A `Claim` with less patience than a turn now asks once more, as one who does not wait. Test:
+`TestShortWaitsGetAFreeNameBehindOneThatRanOut`.
+
 **Costs.** Behind a dead or slow first waiter, each of those whose quarter passes sends one more command: about 30 behind one
 dead waiter. A line is kept for a day after its last turn, so a waiter who comes within that day waits 1.5 s for a dead one. A
 caller who does not wait is no part of the order: it gets the name once the turns have passed, as before.

@@ -55,6 +55,11 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
 	grant, err := c.takeInTurn(ctx, patient, &r)
+	if kept, rejected := errors.AsType[*HeldError](err); rejected && kept.Lease.Token == 0 && millis(claim.Patience) < r.TurnMillis {
+		last := r // It could outwait no notice, so it asks as one who does not wait.
+		last.TurnMillis = 0
+		grant, err = c.takeInTurn(ctx, patient, &last)
+	}
 	if _, rejected := errors.AsType[*HeldError](err); err != nil && claim.ID == "" && (r.TurnMillis > 0 || !rejected) {
 		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL, err)
 	}

@@ -95,9 +95,14 @@ func (e *entry) turnOf(id string) time.Time {
 }
 
 // isFreeFor reports whether a caller may take the name.
-func (e *entry) isFreeFor(id string, at time.Time) bool {
-	isBehind := e.Format6 && e.byID[id] != nil && e.Line[0].ID != id
-	return !e.held() && !isBehind && !e.turnOf(id).After(at)
+func (e *entry) isFreeFor(r request, at time.Time) bool {
+	ahead := e.turns
+	if w := e.byID[r.ID]; w != nil {
+		if ahead = w.after; e.Format6 && r.TurnMillis > 0 && w != e.Line[0] {
+			return false
+		}
+	}
+	return !e.held() && !e.Freed.Add(ahead).After(at)
 }
 
 // obstacle is what a caller is told who may not take the name.
@@ -131,13 +136,17 @@ func (e *entry) leave(id string) {
 	}
 }
 
-// serve takes a caller out of the line, with all ahead of it, who have let their turns pass.
+// serve takes a caller out of the line, in format 5 with all ahead of it, who have let their turns pass.
 // Those behind it need not ask until the name is free again.
 func (e *entry) serve(id string) {
 	place := slices.Index(e.Line, e.byID[id])
-	e.drop(0, place+1)
+	if e.Format6 {
+		e.leave(id)
+	} else {
+		e.drop(0, place+1)
+	}
 	for _, w := range e.Line {
-		if w.Again = (time.Time{}); place >= 0 {
+		if w.Again = (time.Time{}); place == 0 {
 			w.Until = time.Time{}
 		}
 	}

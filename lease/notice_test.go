@@ -89,6 +89,20 @@ func TestAWaiterWhoDiedLongAgoCostsOneTurnAtMost(t *testing.T) {
 	}
 }
 
+func TestShortWaitsGetAFreeNameBehindOneThatRanOut(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
+		_, _ = client.Acquire(t.Context(), "route", "ada", 30*time.Second)
+		for run := range 5 {
+			grant, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "job", TTL: time.Hour, ID: fmt.Sprint(run), Patience: time.Second})
+			if (err == nil) != (run > 0) {
+				t.Fatalf("run %d: %v", run, err)
+			}
+			_ = client.Release(t.Context(), grant.Lease)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 // One table reads only requests, and is loaded from a snapshot after each. The format changes on the way.
 func TestOtherCommandsAndSnapshotsChangeNoVerdict(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))

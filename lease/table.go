@@ -203,7 +203,7 @@ func (t *Table) queueUp(r request, e *entry, command tidewater.Command) bool {
 	if pressing {
 		e.press(r.ID, at)
 	}
-	if e.isFreeFor(r.ID, at) {
+	if e.isFreeFor(r, at) {
 		return true
 	}
 	if t.settle(e); moved {
