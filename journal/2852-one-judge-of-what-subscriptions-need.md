@@ -19,6 +19,8 @@ since a worker may have begun anew. No subscription counts as past help: my firs
 has not reported since a restore holds everything. One that has, and has lost its own list too, does not. `FleetResponse` names the
 subscriptions at cores.
 
+A test of this fix, by a model, found that `trim` then asked about a phantom, since a core of v0.4.0 lists the names at cores as receivers'. Those are left out.
+
 **Tests.** `TestNothingGoesForASubscriptionWhosePlaceIsNotKnown`, `TestARetentionWaitsForADepotThatHasNotReportedSinceARestore`.
 
 **Cost.** A subscription that a trim has passed holds the retention until it goes on or is retired, or a disk is tight.

@@ -29,3 +29,18 @@ func TestANodeThatResumesDoubtsItsSnapshots(t *testing.T) {
 		wantStale(false)
 	})
 }
+
+func TestTheTicksOfACoreWithAnOldCatalogOutrankNoOthers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		f.commit(1, 5)
+		time.Sleep(stream.Promise)
+		f.First().SetCatalogVersion(1)
+		before := f.First().LastTick()
+		time.Sleep(5 * stream.Promise)
+		others := uint64(time.Now().Add(-stream.Promise).UnixNano())
+		if tick := f.First().LastTick(); !tick.CatalogPending || tick.Stamp <= before.Stamp || tick.Stamp >= others {
+			t.Errorf("its tick is %+v, after one stamped %d", tick, before.Stamp)
+		}
+	})
+}

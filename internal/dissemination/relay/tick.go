@@ -57,6 +57,9 @@ func (r *Relay) remind(l *link, stamp uint64) {
 func (s *source) tick(now time.Duration) {
 	r := s.relay
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
+	if r.offerLags() { // Only the highest stamp spreads, and the other cores' ticks have the catalog.
+		stamp = r.tick.Stamp + 1
+	}
 	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{
 		Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Branch: r.branch,
 		Catalog: r.offer.Catalog, CatalogPending: r.offer.outdated || r.offerLags(), Lost: r.lost(), Trim: r.trim,

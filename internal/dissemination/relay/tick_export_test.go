@@ -18,3 +18,10 @@ func (r *Relay) MissDeadline(by time.Duration) {
 	defer r.mu.Unlock()
 	r.timerDue -= by
 }
+
+// LastTick returns the newest that the relay has.
+func (r *Relay) LastTick() stream.Tick {
+	r.lock()
+	defer r.unlock()
+	return r.tick
+}

@@ -48,6 +48,7 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}
 		core := &v1.NodeStatus{Name: "c1", OldestIndex: 10, LastIndex: 99, Agreement: &v1.Agreement{}, SnapshotLines: []*v1.SnapshotLine{snapshot}}
 		roster := []*v1.RosterEntry{{Receiver: "r1", Generation: 1, AgeSeconds: new(60.0)}, {Receiver: "r1", Subscription: "billing", Generation: 1}}
+		roster = append(roster, &v1.RosterEntry{Receiver: "core:c1", Subscription: "@@maps", Generation: 1}) // as v0.4.0 lists it
 		r := Report{Voting: 1, LastIndex: 99, Nodes: []Node{{Name: "c1", Role: identity.Core, Detail: Detail{core}}}}
 		r.addFleet([]answer{{view: &v1.FleetResponse{Sightings: c.sightings, Roster: roster, CoreSubscriptions: c.atCores}}})
 		if warning := r.TrimWarning(100, false); !strings.Contains(warning, c.holds) || (warning == "") != (c.holds == "") {

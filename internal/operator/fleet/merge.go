@@ -80,7 +80,7 @@ func Merge(answers []*v1.FleetResponse) Picture {
 	}
 	p.Subscriptions = map[string][]string{}
 	for _, key := range slices.Sorted(maps.Keys(subscriptions)) {
-		if e := entryOf(key, subscriptions[key]); subscriptions[key].Expected() {
+		if e := entryOf(key, subscriptions[key]); subscriptions[key].Expected() && !isAtCore(key) { // v0.4.0 lists those as receivers'
 			p.Subscriptions[e.GetReceiver()] = append(p.Subscriptions[e.GetReceiver()], e.GetSubscription())
 		}
 	}
