@@ -1,6 +1,6 @@
 # What a test of the fixes of restores found
 
-Both were **found** by an independent test of entries 2600 and 2601, by a model.
+All were **found** by an independent test of entries 2600 and 2601, by a model.
 
 **An "unsigned" format was founded, and then undone.** The first form of 2600 had `format --authority` hold its signature back. But a format has the first manifest, so the cores founded it anyway.
 `found` exited 0, commands were acknowledged, and a depot that knew an earlier restore stopped every core.
@@ -10,3 +10,9 @@ Now `format --authority` always signs again. And `found` fails if the cores serv
 
 **Undone epochs pushed an ancestor out.** They took no ancestor's place when they were added, but the next restore kept the first seven forks of either kind. It now drops an undone epoch first.
 Those are told by their numbers, so the encoding stays. **Test:** `TestNoAncestorGivesWayToAnUndoneEpoch`.
+
+**A restore signed beside a site that an earlier restore had founded.** The backup had only the first site's addresses. The authority now keeps those that `found` last signed for, and `restore` asks there too.
+**Test:** the end of `TestNothingIsSignedUnaskedUnlessEveryCoreIsKnownToBeStopped`.
+
+**Open: `Restores` repeats if changing majorities are restored without `found`.** Signatures for the cores 1, 2, 3, 1, 2, 3 may be two restores of all, or three of two each, and the authority sees the same.
+**Test:** `TestRestoresOnChangingMajoritiesAreCountedWithoutFound`, marked.

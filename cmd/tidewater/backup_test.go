@@ -123,6 +123,17 @@ func TestNothingIsSignedUnaskedUnlessEveryCoreIsKnownToBeStopped(t *testing.T) {
 	expect(true, "restore", "--from", s.Nodes[0].DataDir)
 	expect(true, "restore", "--from", archived, "--cores", strings.Join(cores, ","))
 	expect(true, "format")
+
+	for i, n := range s.Nodes[:3] {
+		own := filepath.Join(t.TempDir(), "core.pem")
+		equal(t, "the error of copying", os.WriteFile(own, must(os.ReadFile(devcluster.CredentialsFile(s.Dir, n.Name)))(t), 0o600), nil)
+		equal(t, "the error of emptying a folder", os.RemoveAll(n.DataDir), nil)
+		succeeds(t, "", "restore", "--from", s.backup, "--data-dir", n.DataDir, "--credentials", own)
+		s.launch(t, i)
+	}
+	succeeds(t, "", "found", "--authority", authority, "--credentials", devcluster.CredentialsFile(s.Dir, devcluster.Operator),
+		"--cores", strings.Join(cores, ","), "--timeout", testPatience.String())
+	expect(false, "restore", "--from", archived, "--cores", strings.Join(elsewhere, ",")) // Only the authority knows where they run.
 }
 
 func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {

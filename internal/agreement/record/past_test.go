@@ -50,3 +50,16 @@ func TestASecondRestoreOfABackupOfFormat5IsCounted(t *testing.T) {
 	}
 	knownbug.Always(t, "`Restores` can leave out a restore that a later one has undone", failure)
 }
+
+func TestRestoresOnChangingMajoritiesAreCountedWithoutFound(t *testing.T) {
+	var past record.Past
+	var count uint64
+	for _, logs := range [][]uint64{{11}, {0, 12}, {0, 0, 23}, {21}, {0, 32}, {0, 0, 33}} {
+		count = past.Amend(draft(stream.Format6, logs...)).Opener.Restores
+	}
+	var failure error
+	if count != 3 {
+		failure = fmt.Errorf("after three restores the count is %d", count)
+	}
+	knownbug.Always(t, "`Restores` can leave out a restore that a later one has undone", failure)
+}

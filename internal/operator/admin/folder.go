@@ -29,6 +29,7 @@ import (
 //	revocations.pem       all that it has revoked
 //	issued.json           when it last issued credentials to each name, and with which rights
 //	manifest.pem          the last history that it has allowed
+//	found-at.txt          where it last found the cores
 //	restores              what it knows of the cluster's restores
 //	credentials/NAME.pem  what it last issued to each name
 //	machines/CORE/N.pem   the files of other machines that may run a core

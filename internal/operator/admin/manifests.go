@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -15,6 +16,9 @@ import (
 
 // manifestFile has the last manifest that the authority has signed, unless that is its first.
 const manifestFile = "manifest.pem"
+
+// foundAtFile has the cores' addresses in the last manifest that had any, one on a line.
+const foundAtFile = "found-at.txt"
 
 // FolderOf returns the authority's folder if a credentials file lies where that has put it, or else "".
 func FolderOf(credentialsFile string) string {
@@ -45,5 +49,19 @@ func (f *Folder) SignNext(m record.Manifest) (record.Manifest, error) {
 	if err != nil {
 		return m, err
 	}
+	if addresses := m.Addresses(); len(addresses) > 0 {
+		if err := vfs.WriteFile(filepath.Join(f.dir, foundAtFile), []byte(strings.Join(addresses, "\n")+"\n")); err != nil {
+			return m, err
+		}
+	}
 	return m, vfs.WriteFile(path, identity.ManifestPEM(m))
+}
+
+// foundAt returns where Found last signed for cores. A backup from before then may have them elsewhere.
+func (f *Folder) foundAt() ([]string, error) {
+	text, err := bounded.ReadFile(filepath.Join(f.dir, foundAtFile), bounded.Text)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(text)), err
 }

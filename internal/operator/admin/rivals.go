@@ -94,8 +94,12 @@ func (c Client) WhyNotSign(ctx context.Context, folder *Folder, old OldCores) (s
 	if !located {
 		return "neither the sources nor --cores have every core's address, so cores may still run", nil
 	}
+	foundAt, err := folder.foundAt()
+	if err != nil {
+		return "", err
+	}
 	var targets []Target
-	for _, address := range old.addresses() {
+	for _, address := range slices.Concat(old.addresses(), foundAt) {
 		targets = append(targets, Target{Role: identity.Core, Address: address})
 	}
 	var running []string
