@@ -20,9 +20,10 @@ const (
 // timed is a piece or filler that awaits its Ack.
 type timed struct {
 	at time.Duration
-	// bytes and pieces are what the Ack will cover.
-	bytes, pieces, lastBytes int
-	flightBytes              int
+	// bytes and pieces are what the Ack will cover, and bulkBytes the part that yields.
+	bytes, bulkBytes, pieces, lastBytes int
+	// flightBytes were under way in its window.
+	flightBytes int
 	// ackedBefore is the uplink's ackedBytes when it left.
 	ackedBefore int
 	ahead       flow.Ledger
@@ -34,6 +35,14 @@ func (m *Machine) sendPiece(p *Peer, id ID, h *held, yields bool) {
 	m.out.SendPiece(m.deal(p, h.Size), envelope, h.Piece)
 }
 
+// FlightBytes returns what is under way in the window that a piece would take.
+func (p *Peer) FlightBytes(need Need) int {
+	if need.Yields {
+		return p.UnackedBulkBytes
+	}
+	return p.UnackedBytes - p.UnackedBulkBytes
+}
+
 // owesAck reports whether an Ack is sure to come. For what yields, it must be one for the like.
 func (p *Peer) owesAck(need Need) bool {
 	return slices.ContainsFunc(p.timed, func(t timed) bool { return t.need.Yields || !need.Yields })
@@ -42,10 +51,9 @@ func (p *Peer) owesAck(need Need) bool {
 // wrap books a piece or slice that is about to be sent, and returns its envelope.
 func (m *Machine) wrap(p *Peer, id ID, need Need, age time.Duration, bytes int) Envelope {
 	m.counters.BytesOut += uint64(bytes)
-	m.book(p, bytes)
+	m.book(p, need, bytes)
 	// The sender must never be left with a closed window and no Ack to wait for.
-	closed := !m.policy.Push(&m.View, p, need) || need.Yields && p.crowded
-	closing := closed && !p.owesAck(need)
+	closing := !m.policy.Push(&m.View, p, need) && !p.owesAck(need)
 	least := int(clamp(m.StreamRate/Lanes*timeEvery.Seconds(), leastTimedBytes/16, leastTimedBytes))
 	every := min(max(p.Window.Bytes()/8, min(p.UnackedBytes/2, calmTimedBytes/2+1), least), MaxUnackedBytes/4)
 	if need.Waited == 0 && p.Window.Standing() < m.tuning.Margin/2 { // the window is not in use
@@ -54,7 +62,7 @@ func (m *Machine) wrap(p *Peer, id ID, need Need, age time.Duration, bytes int) 
 	if p.Status.HostDelay > shortHost {
 		every = max(every, min(p.UnackedBytes/2, MaxUnackedBytes/4))
 	}
-	isTimed := closing || p.untimed.bytes >= every || m.wall-p.timedAt >= timeEvery+min(4*p.Status.HostDelay, 2*timeEvery)
+	isTimed := need.Yields || closing || p.untimed.bytes >= every || m.wall-p.timedAt >= timeEvery+min(4*p.Status.HostDelay, 2*timeEvery)
 	if isTimed {
 		m.time(p, need, m.uplink.ledger)
 	}
@@ -70,10 +78,13 @@ func (m *Machine) wrap(p *Peer, id ID, need Need, age time.Duration, bytes int) 
 const leastTimedBytes, calmTimedBytes = 16 << 10, 512 << 10
 
 // book counts bytes that are about to be sent.
-func (m *Machine) book(p *Peer, bytes int) {
-	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes+bytes, p.UnackedPieces+1
-	p.untimed.lastBytes = bytes
-	p.untimed.bytes, p.untimed.pieces = p.untimed.bytes+bytes, p.untimed.pieces+1
+func (m *Machine) book(p *Peer, need Need, bytes int) {
+	p.UnackedBytes, p.untimed.bytes, p.untimed.lastBytes = p.UnackedBytes+bytes, p.untimed.bytes+bytes, bytes
+	if need.Yields {
+		p.UnackedBulkBytes, p.untimed.bulkBytes = p.UnackedBulkBytes+bytes, p.untimed.bulkBytes+bytes
+	} else {
+		p.UnackedPieces, p.untimed.pieces = p.UnackedPieces+1, p.untimed.pieces+1
+	}
 	m.setBacklog(m.BacklogBytes + bytes)
 	m.uplink.ledger.Add(m.wall, bytes)
 	m.uplink.bookedAt = m.Now
@@ -82,7 +93,7 @@ func (m *Machine) book(p *Peer, bytes int) {
 // time notes that what was booked last asks for an Ack. With nothing ahead, that will not time the uplink.
 func (m *Machine) time(p *Peer, need Need, ahead flow.Ledger) {
 	t := p.untimed
-	t.at, t.flightBytes, t.ahead, t.need = m.wall, p.UnackedBytes, ahead, need
+	t.at, t.flightBytes, t.ahead, t.need = m.wall, p.FlightBytes(need), ahead, need
 	t.ackedBefore = m.uplink.ackedBytes
 	p.timed, p.untimed, p.timedAt = append(p.timed, t), timed{}, m.wall
 }
@@ -151,6 +162,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 		p.Distance = p.distance.Add(m.Now, m.wall-t.at, distanceMemory)
 	}
 	p.UnackedBytes, p.UnackedPieces = p.UnackedBytes-t.bytes, p.UnackedPieces-t.pieces
+	p.UnackedBulkBytes -= t.bulkBytes
 	m.uplink.acked.Add(m.Now, float64(t.bytes))
 	m.uplink.ackedBytes += t.bytes
 	unacked := 0

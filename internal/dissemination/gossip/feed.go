@@ -243,11 +243,11 @@ func (m *Machine) serve() {
 // since a reader needs all lanes. It returns that feed, and its piece.
 func (m *Machine) hindmost(due *feed, piece *held) (*feed, *held) {
 	for _, f := range m.uplink.feeds {
-		trails := f.child == due.child && f.bulk == due.bulk && f.cursor < due.cursor
+		trails := f.child == due.child && f.bulk == due.bulk && f != due && f.cursor < at(piece.Number, piece.Part)
 		if !trails || m.timeAhead(due.cursor.block(), f.cursor.block()) >= maxLag {
 			continue
 		}
-		if h := m.ready(f); h != nil {
+		if h := m.ready(f); h != nil && at(h.Number, h.Part) < at(piece.Number, piece.Part) {
 			due, piece = f, h
 		}
 	}
@@ -295,7 +295,7 @@ func (m *Machine) mustWait(p *Peer, need Need) bool {
 	switch {
 	case m.jammed() > 0: // more would only hold up the node's own Acks and credits
 		return true
-	case m.mute(p) && p.UnackedBytes >= p.Window.Bytes():
+	case m.mute(p) && p.UnackedBytes >= max(p.Window.Bytes(), p.BulkWindow.Bytes()):
 		return true
 	case need.Waited > maxBehind && (!m.reached(m.Now+m.historyWait(p)) || m.hogs(p)):
 		return true

@@ -118,6 +118,12 @@ func (l *lane) upstream() *subscription {
 	return l.parent
 }
 
+// drawsRun reports a lane that gets a run from a source. A whole crowd begins so, and the sources send a copy for each
+// that stays. So nothing keeps such a lane from a cheaper relay, which need not prove that it is as quick.
+func (l *lane) drawsRun() bool {
+	return l.track.until < maxNumber && !l.orphaned() && l.parent.peer.Source
+}
+
 // done reports that the lane of a run has all its pieces.
 func (l *lane) done() bool {
 	return l.cursor.block() >= l.track.until || l.track.frontier >= l.track.until

@@ -122,7 +122,8 @@ func (m *Machine) staysCalm(l *lane, present, best candidate) bool {
 	}
 	relievesLink := present.peer.Far && !best.peer.Far
 	relievesParent := present.peer.Status.overloaded() && best.grade < strained
-	return !relievesLink && !relievesParent
+	relievesSource := l.drawsRun() && !best.peer.Source
+	return !relievesLink && !relievesParent && !relievesSource
 }
 
 // penalize remembers that a neighbor was slow.

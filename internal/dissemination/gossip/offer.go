@@ -40,6 +40,9 @@ type Route struct {
 	Pace int
 }
 
+// hasAllRuns reports a source's route to them.
+func (r Route) hasAllRuns() bool { return r.Next == at(maxNumber, 0) }
+
 // Offer describes a track.
 type Offer [Lanes]Route
 
@@ -117,7 +120,7 @@ func (p *Peer) quote(q Quote, lane, more int) Quote {
 
 func (m *Machine) price(q Quote, weight int) time.Duration {
 	price := clamp(m.policy.Price(q, weight), 0, maxSpan)
-	if q.Next == at(maxNumber, 0) { // all runs, so a source
+	if q.hasAllRuns() {
 		price += runToll
 	}
 	return price

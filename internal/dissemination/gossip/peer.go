@@ -61,9 +61,7 @@ type link struct {
 	tickStamp                   uint64
 	// getsTicks says that its own parent keeps it supplied with ticks, by its latest Status.
 	getsTicks bool
-	// samples counts its round trips. distance and offset keep the least round
-	// trip and the least one-way delay.
-	samples          int
+	// distance and offset keep the least round trip and the least one-way delay.
 	distance, offset estimate.Least
 	// contacts came before the link was timed, and wait for that.
 	contacts []membership.Contact
@@ -265,7 +263,7 @@ func (m *Machine) onContacts(p *Peer, message *Contacts) {
 		for _, address := range m.overlay.Meet(m.Now, &p.Link, message.List, referralDials, p.Distance) {
 			m.out.Dial(address)
 		}
-	case p.samples == 0 && len(m.Peers) > 1:
+	case p.Samples == 0 && len(m.Peers) > 1:
 		p.contacts = message.List
 	default:
 		m.overlay.Learn(m.Now, &p.Link, message.List)
@@ -276,15 +274,15 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 	m.noteWait(m.queueOf(p, s.Sent))
 	if roundTrip := m.wall + 1 - s.Echo - s.Held; s.Echo > 0 && roundTrip >= 0 {
 		longest := membership.Unknown
-		if p.samples > 0 { // one long pause says little about the next answer
+		if p.Samples > 0 { // one long pause says little about the next answer
 			longest = 2 * m.timeout(p)
 		}
 		p.RoundTrips.Add(min(roundTrip, longest))
-		if p.samples == 0 || p.Children == 0 && len(p.timed) == 0 && p.ackedAt < s.Echo && m.Now-p.queueAt > roundTrip {
+		if p.Samples == 0 || p.Children == 0 && len(p.timed) == 0 && p.ackedAt < s.Echo && m.Now-p.queueAt > roundTrip {
 			p.IdleTrips.Add(min(max(roundTrip-2*m.detour(), min(p.Distance, roundTrip)), longest))
 			p.IdleAt = m.Now
 		}
-		p.Distance, p.samples = p.distance.Add(m.Now, min(roundTrip, membership.Unknown-1), distanceMemory), p.samples+1
+		p.Distance, p.Samples = p.distance.Add(m.Now, min(roundTrip, membership.Unknown-1), distanceMemory), p.Samples+1
 		m.Nearest, m.linkedAt = min(m.Nearest, p.Distance), cmp.Or(m.linkedAt, m.Now)
 		m.overlay.Learn(m.Now, &p.Link, p.contacts)
 		p.contacts = nil
@@ -297,7 +295,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 	p.Weak = !p.Source && s.Share < m.tuning.RelayShare
 	p.tickStamp = max(p.tickStamp, s.TickStamp)
 	p.getsTicks = s.TickStamp > 0 && s.TickStamp+uint64(time.Second) > m.tick.Stamp && len(s.Offers) > 0 && s.Offers[0][0].Fed
-	if s.Probe || p.samples < greetings {
+	if s.Probe || p.Samples < greetings {
 		m.tell(p)
 	}
 	for l := range m.allLanes {
@@ -340,8 +338,8 @@ func (m *Machine) sendStatuses() {
 // awaitsStatus reports what should not wait: a probe, a greeting, a call for strands or an overdue heartbeat.
 // A link that this node has opened is always timed.
 func (m *Machine) awaitsStatus(p *Peer) bool {
-	urgent := p.Status.Probe || p.probe || p.samples < greetings || p.wanted > p.toldStrands || m.isOverdue(p)
-	return urgent && (m.tuning.Thrift < Mute || (p.samples == 0 && p.Dialed != "") || m.carriesStream(p))
+	urgent := p.Status.Probe || p.probe || p.Samples < greetings || p.wanted > p.toldStrands || m.isOverdue(p)
+	return urgent && (m.tuning.Thrift < Mute || (p.Samples == 0 && p.Dialed != "") || m.carriesStream(p))
 }
 
 // isOverdue reports a heartbeat without which the neighbor would soon take this node for dead.

@@ -9,7 +9,7 @@ import (
 )
 
 // Policy makes every choice. The machine is right and bounded for any answer.
-// A policy may keep what it likes, and changes only a Peer's Window, Rest and Width.
+// A policy may keep what it likes, and changes only a Peer's windows, Rest and Width.
 type Policy interface {
 	// Tune is asked every so often for the node's settings.
 	Tune(*View) Tuning
@@ -80,13 +80,15 @@ type Peer struct {
 	Status Status
 	// RoundTrips follows the time that it takes to answer, queues included.
 	RoundTrips flow.Timer
+	// Samples counts those answers.
+	Samples int
 	// IdleTrips follows only the answers that waited behind no piece, of which the latest came at IdleAt.
 	IdleTrips flow.Timer
 	IdleAt    time.Duration
 	// LiveQueue is the standing queue that last held back its pieces of the live stream, as of LiveQueueAt.
 	LiveQueue, LiveQueueAt time.Duration
-	// Window is the policy's bound on UnackedBytes.
-	Window flow.Window
+	// BulkWindow is the policy's bound on UnackedBulkBytes, and Window that on the rest of UnackedBytes.
+	Window, BulkWindow flow.Window
 	// Rest is how long history waits after an Ack. It takes over where the window is down to one piece.
 	Rest time.Duration
 	// Width is the policy's too, or nil.
@@ -99,6 +101,8 @@ type Peer struct {
 	Late time.Duration
 	// UnackedBytes and UnackedPieces are on their way to it.
 	UnackedBytes, UnackedPieces int
+	// UnackedBulkBytes are those of them that yield. They count as no pieces.
+	UnackedBulkBytes int
 	// Children counts its subscriptions here.
 	Children int
 	feeds    []*feed

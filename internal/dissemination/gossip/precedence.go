@@ -1,6 +1,6 @@
 package gossip
 
-// All feeds of a child share one window and one line. Its live stream goes first, however late that is, and
+// All feeds of a child share one line. Its live stream goes first, however late that is, and
 // the rest is bulk, which gets what is left. Only the child knows which is which, so it says.
 
 import (

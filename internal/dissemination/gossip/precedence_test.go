@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -173,6 +172,13 @@ func TestALiveReaderThatStartsWhileOldLogCrawlsIsOnTime(t *testing.T) {
 }
 
 func TestTheLiveStreamGoesFirstOnAThinAndLongLine(t *testing.T) {
-	late := shareALine(t, 1, true, func(r *rig) { r.delay = 75 * time.Millisecond })
-	knownbug.Always(t, "On a thin and long line, a snapshot or old log makes a depot's other readers late", late)
+	for _, mbit := range []int{1, 3, 10} {
+		for name, run := range map[string]bool{"a snapshot": true, "old log": false} {
+			t.Run(fmt.Sprint(name, " on ", mbit), func(t *testing.T) {
+				if err := shareALine(t, mbit, run, func(r *rig) { r.delay = 75 * time.Millisecond }); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
 }

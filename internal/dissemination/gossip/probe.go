@@ -66,7 +66,7 @@ func (m *Machine) deaf(p *Peer) bool {
 
 // dead reports whether a link should be closed.
 func (m *Machine) dead(p *Peer, inNeed bool) bool {
-	deaf := p.samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
+	deaf := p.Samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
 	if m.Now-p.heardAt > deadAfter || deaf || m.strandLost(p) {
 		return true
 	}
@@ -74,4 +74,4 @@ func (m *Machine) dead(p *Peer, inNeed bool) bool {
 }
 
 // responsive reports a neighbor whose link has been timed, and who answers.
-func (m *Machine) responsive(p *Peer) bool { return !p.suspect && !m.deaf(p) && p.samples > 0 }
+func (m *Machine) responsive(p *Peer) bool { return !p.suspect && !m.deaf(p) && p.Samples > 0 }

@@ -73,7 +73,7 @@ func (m *Machine) considerMove(l *lane, present, best, second candidate) {
 		}
 	}
 	m.ask(l, best, m.priceLimit(l, present, best, second))
-	l.asked.urgent = present.grade == gone || m.slowness(l) > 0
+	l.asked.urgent = present.grade == gone || m.slowness(l) > 0 || l.drawsRun()
 	if l.phase() == joining {
 		m.follow(l)
 	}
@@ -101,7 +101,7 @@ func (m *Machine) inBurst(l *lane, present candidate) bool {
 // It says yes only while it is still the best, within a slack that grows with each round trip lost.
 func (m *Machine) priceLimit(l *lane, present, best, second candidate) time.Duration {
 	limit := maxSpan
-	if second.grade == best.grade {
+	if second.grade == best.grade && !l.drawsRun() { // or else any relay will do, and a refusal costs the source more pieces
 		limit = second.cost + (m.tuning.Margin+2*best.peer.Distance)<<min(l.refusals, 10)
 	}
 	if present.grade == best.grade {
@@ -113,5 +113,5 @@ func (m *Machine) priceLimit(l *lane, present, best, second candidate) time.Dura
 // troubled reports a parent that calls for a review at every pulse.
 func (m *Machine) troubled(present candidate) bool {
 	lagging := present.cost > 0 && present.quote.Lag > m.tuning.Trouble
-	return present.grade > near || lagging
+	return present.grade > near || lagging || present.quote.hasAllRuns()
 }

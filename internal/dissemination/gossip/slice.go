@@ -1,7 +1,7 @@
 package gossip
 
 // One piece can take seconds on a thin line, and nothing passes it: neither the live stream nor a sign of life.
-// So a piece of bulk goes in slices that fit the link's window. A link slices one piece at a time, on one
+// So a piece of bulk goes in slices that fit a window of their own. A link slices one piece at a time, on one
 // connection, and finishes it whatever becomes of its subscription.
 
 import (
@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// A window holds slicesInWindow, so that the line need not wait for an Ack.
-	slicesInWindow = 2
+	// A window holds slicesInWindow, so that the line need not wait for an Ack, and one more
+	// for each sliceTime of the round trip. So a slice takes no longer on a long line.
+	slicesInWindow, sliceTime = 2, 20 * time.Millisecond
 	// leastSliceBytes take 16 ms at 1 Mbit/s, which is within the queue that the live stream allows itself.
 	leastSliceBytes = 2 << 10
 )
@@ -34,7 +35,9 @@ type slicing struct {
 	sentBytes, leftBytes int
 }
 
-func (p *Peer) sliceBytes() int { return max(p.Window.Bytes()/slicesInWindow, leastSliceBytes) }
+func (p *Peer) sliceBytes() int {
+	return max(p.BulkWindow.Bytes()/(slicesInWindow+int(p.Distance/sliceTime)), leastSliceBytes)
+}
 
 // yields reports a feed that goes in slices. A link with strands needs a piece under way on each, so
 // there bulk yields only to a live stream.
@@ -60,9 +63,13 @@ func (m *Machine) beginSlices(f *feed, h *held) {
 
 func (m *Machine) sendSlice(p *Peer, of *Piece) {
 	s := &p.slicing
-	bytes := min(p.sliceBytes(), s.leftBytes)
+	need, bytes := Need{Subscribed: true, Waited: m.wall - s.since, Yields: true}, p.sliceBytes()
+	if of == nil && !m.policy.Push(&m.View, p, need) { // it goes alone, so the window can grow only if it fills it
+		bytes = max(bytes, p.BulkWindow.Bytes())
+	}
+	bytes = min(bytes, s.leftBytes)
 	m.takeTurn(p)
-	envelope := m.wrap(p, s.id, Need{Subscribed: true, Waited: m.wall - s.since, Yields: true}, s.age, bytes)
+	envelope := m.wrap(p, s.id, need, s.age, bytes)
 	envelope.SlicedBytes = s.sentBytes
 	s.sentBytes, s.leftBytes = s.sentBytes+bytes, s.leftBytes-bytes
 	m.out.SendSlice(s.conn, envelope, Slice{Of: of, Bytes: bytes, Last: s.leftBytes == 0})

@@ -30,14 +30,15 @@ const (
 
 func (m *Machine) stateOf(l *lane, q Quote, slowness time.Duration) laneState {
 	p := l.parent.peer
+	mayStay := !p.Far && !l.drawsRun()
 	switch {
 	case q.Closing || m.deserted(l):
 		return deserted
 	case slowness > 0:
 		return slowed
-	case !p.Far && !p.Status.overloaded() && m.atOwnLimit(l):
+	case mayStay && !p.Status.overloaded() && m.atOwnLimit(l):
 		return unbeatable
-	case !p.Far && m.gainsFreely(l):
+	case mayStay && m.gainsFreely(l):
 		return unbeatable
 	case p.Status.sheds(l.number):
 		return shed

@@ -22,6 +22,8 @@ const (
 	// Pieces are bunched if they come faster than from any line that they could fill: at bunchFactor times
 	// the rate of the whole stream, and at leastBunchRate bytes a second.
 	bunchFactor, leastBunchRate = 8, 25e6
+	// Small pieces also bunch behind a slice, on any line. Beside bulk, a bunch must have leastBunchBytes, which are two TLS records.
+	leastBunchBytes = 32 << 10
 	// Even a busy host sends a Receipt for each mostUnreceiptedBytes. Or else its strands would all seem
 	// full, and the first to get one again would be dealt every piece.
 	mostUnreceiptedBytes = MaxUnackedBytes / 8
@@ -54,6 +56,8 @@ type bundle struct {
 	sent, taken uint64
 	// arrivedAt is when the latest piece came, on the driver's clock.
 	arrivedAt time.Duration
+	// bunchBytes have come in one bunch with it.
+	bunchBytes int
 	// slowest is the longest that a piece has lately taken to arrive on a strand, in nanoseconds.
 	slowest fading
 	// early wait for one before them, and cost earlyBytes.
@@ -136,7 +140,11 @@ func (m *Machine) noteArrival(p *Peer, envelope Envelope, bytes int, excused tim
 	gap := m.wall - p.arrivedAt
 	bunchRate := max(bunchFactor*max(float64(envelope.Rate), m.IntakeRate), leastBunchRate)
 	bunched := float64(bytes) > bunchRate*gap.Seconds()
-	if bunched && m.wall-queue > m.wokeAt {
+	if p.bunchBytes += bytes; !bunched {
+		p.bunchBytes = 0
+	}
+	behindSlice := m.Now-p.bulkAt < maxLag && p.bunchBytes < leastBunchBytes
+	if bunched && !behindSlice && m.wall-queue > m.wokeAt {
 		p.HeldUp = max(p.HeldUp, queue-envelope.Longer)
 	}
 	if m.isBusy() {

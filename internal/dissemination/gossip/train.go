@@ -38,7 +38,7 @@ func (m *Machine) sendTrain() {
 	}
 	needed := m.isNew() || m.wall-t.at > longestUntimed
 	idle := slices.DeleteFunc(slices.Clone(m.Peers), func(p *Peer) bool {
-		busy := p.samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0
+		busy := p.Samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0
 		return busy || (p.Far && bytes > leastTimedBytes) || (m.seemsLate(p) && !needed)
 	})
 	if len(idle) == 0 {
@@ -49,7 +49,7 @@ func (m *Machine) sendTrain() {
 	idle = idle[:min(len(idle), trainLength, 1+bytes/leastTimedBytes)]
 	for _, to := range slices.Backward(idle) {
 		each := min(bytes/len(idle), MaxFillerBytes)
-		m.book(to, each)
+		m.book(to, Need{}, each)
 		m.sendFiller(to, Need{}, each)
 	}
 	*t = train{at: m.wall, fillers: len(idle), left: len(idle), ahead: m.uplink.ledger}

@@ -68,6 +68,7 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	}
 	switch {
 	case d.Ahead.Empty():
+	case d.Yields: // a slice has waited for the live stream of all the child's parents
 	case !d.Subscribed:
 		u.addTrain(v, to, d)
 	case !to.Far:

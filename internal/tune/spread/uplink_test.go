@@ -88,6 +88,20 @@ func TestTheQueueThatLaggardsWindowsKeepUpIsNotTheUplinks(t *testing.T) {
 	}
 }
 
+func TestSlicesThatWaitOnTheChildrensLinesDoNotTimeTheUplink(t *testing.T) {
+	const bytes = 2 << 10
+	r := newRelay(1e6)
+	r.run(typicalUplink, 3*time.Second)
+	for i, child := range r.view.Peers[:gossip.Lanes] {
+		child.Name = gossip.Name(1 + i)
+		need := gossip.Need{Subscribed: true, Waited: time.Hour, Yields: true}
+		r.policy.Acked(&r.view, child, gossip.Delivery{Need: need, Took: 50 * time.Millisecond, Ahead: r.alone(bytes), Bytes: bytes})
+	}
+	if r.tuning = r.policy.Tune(&r.view); !about(r.capacity(), typicalUplink) {
+		t.Errorf("it takes its uplink for %.0f bytes a second", r.capacity())
+	}
+}
+
 func TestTheUplinkIsAtLeastWhatItHasCarried(t *testing.T) {
 	r := newRelay(1e6)
 	r.run(typicalUplink/10, 3*time.Second)

@@ -59,6 +59,8 @@ type Options struct {
 	// StayDead leaves out the restart, after the run, of the nodes that were
 	// killed for good. In a large fleet their backlog takes longer than the run.
 	StayDead bool
+	// SecondApplication has each receiver load the scenario's snapshot beside its reader, when the warm-up ends.
+	SecondApplication bool
 	// Diskless gives the receivers no spool.
 	Diskless bool
 	// FailFast ends the run at its first violation. A fleet that has collapsed is
@@ -308,10 +310,10 @@ func (f *fleet) seeds() []string {
 	return seeds
 }
 
-// laggard returns an honest receiver that has not read the whole stream, or nil.
+// laggard returns an honest receiver that has not read the whole stream or its snapshot, or nil.
 func (f *fleet) laggard() *node {
 	for _, n := range f.nodes[len(f.cores):] {
-		if n.life != nil && n.vice == "" && n.index < f.nextIndex {
+		if n.life != nil && n.vice == "" && (n.index < f.nextIndex || n.life.chunksLeft > 0) {
 			return n
 		}
 	}

@@ -60,6 +60,7 @@ type life struct {
 	// held is the size of the blocks that the machine has not released.
 	held  int
 	woken bool
+	loading
 }
 
 func (n *node) clock() time.Duration {
@@ -126,6 +127,9 @@ func (n *node) boot() {
 
 // openReader starts the application. One that resumes first waits for a core's word on the history.
 func (n *node) openReader() {
+	if f := n.fleet; n.index == 1 && f.timing() && f.chunks() > 0 {
+		n.loadSnapshot(true)
+	}
 	if n.index == 1 {
 		n.life.OpenReader(0, 1, 1)
 		return
@@ -175,6 +179,7 @@ func (n *node) settle() {
 	f, l := n.fleet, n.life
 	for l.woken {
 		l.woken = false
+		n.readSnapshot()
 		n.read()
 	}
 	if l.held > gossip.MaxHeldBytes || l.held < 0 {
@@ -259,7 +264,7 @@ func (n *node) Send(conn gossip.Conn, message gossip.Message) {
 // SendPiece implements gossip.Actions.
 func (n *node) SendPiece(conn gossip.Conn, envelope gossip.Envelope, p gossip.Piece) {
 	if n.vice != Miser && n.vice != Boaster {
-		n.send(conn, frame{piece: &n.fleet.blocks[p.Number-1].pieces[p.Part], envelope: envelope, bytes: p.Size - envelope.SlicedBytes})
+		n.send(conn, frame{piece: &n.fleet.piecesOf(p.Number)[p.Part], envelope: envelope, bytes: p.Size - envelope.SlicedBytes})
 	}
 }
 
@@ -292,7 +297,7 @@ func (n *node) Close(conn gossip.Conn) { n.life.ends[conn].close() }
 
 // Load implements gossip.Actions.
 func (n *node) Load(number uint64) {
-	n.later(diskTime, func(l *life) { l.Loaded(n.clock(), number, l.hold(n.fleet.blocks[number-1].pieces)) })
+	n.later(diskTime, func(l *life) { l.Loaded(n.clock(), number, l.hold(n.fleet.piecesOf(number))) })
 }
 
 // hold counts a block that is handed to the machine.
@@ -371,7 +376,7 @@ func (n *node) conformExcuse() {
 	starved := down > 0 && down*1e6/8 <= rate
 	connected := slices.ContainsFunc(f.cores, func(c *node) bool { return c.live && !f.cut(c, n) && !f.cut(n, c) })
 	was := n.excused
-	n.excused = !f.world.Running(n.ID) || n.slow || !connected || starved || n.vice != ""
+	n.excused = !f.world.Running(n.ID) || n.slow || !connected || starved || n.vice != "" || n.awaitsSnapshot()
 	if !was && n.excused { // that does not excuse what was late already
 		for i := n.number; i > 0 && i < uint64(len(f.blocks)); i++ {
 			f.judge(n, &f.blocks[i])

@@ -63,6 +63,7 @@ type Result struct {
 	CPUPerGB    float64  `json:"cpu_s_per_gb"`
 	MostHeldMiB float64  `json:"most_held_mib"`
 	Violations  []string `json:"violations"`
+	Loads       Loads    `json:"loads,omitzero"`
 	// Why explains the first late block, under Options.Why.
 	Why *Why `json:"why,omitempty"`
 }
@@ -73,6 +74,7 @@ type tally struct {
 	agreementWaits, endToEnd *hdr.Histogram
 	depths                   []int // of each second
 	faults                   []fault
+	loads                    Loads
 	firstWhy                 *Why
 	violations               []string
 
@@ -139,6 +141,7 @@ func (f *fleet) count(from, to *node, fr frame) {
 	}
 	if fr.piece != nil {
 		f.blockBytes += uint64(fr.piece.Size)
+		f.countChunk(from, fr.piece)
 	} else if f.Now() < f.stop {
 		f.messages++
 	}
@@ -276,6 +279,9 @@ func (f *fleet) begin() {
 	f.began = f.reading()
 	for _, n := range f.nodes {
 		n.oldIndex, n.sentAtStart = n.index, n.sent
+		if f.options.SecondApplication && n.Kind == scenario.Receiver && n.life != nil {
+			n.input(n.life, func() { n.loadSnapshot(false) })
+		}
 	}
 }
 
@@ -303,7 +309,7 @@ func (f *fleet) result() *Result {
 		MessagesPerNode:    each(f.messages) / f.scenario.Duration.Seconds(), DialsPerNode: each(f.dials),
 		Depth: depth.Median(f.depths), AgreementWaitP99: quantile(f.agreementWaits, 99),
 		CoreLag:     float64(f.coreLag.Milliseconds()),
-		MostHeldMiB: float64(f.mostHeld) / (1 << 20), Violations: f.violations, Why: f.firstWhy,
+		MostHeldMiB: float64(f.mostHeld) / (1 << 20), Violations: f.violations, Why: f.firstWhy, Loads: f.loads,
 	}
 	for _, fault := range f.faults {
 		r.FaultP99 = max(r.FaultP99, quantile(fault.waits, 99))
