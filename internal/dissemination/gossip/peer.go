@@ -15,8 +15,8 @@ const (
 	// distanceMemory outlasts a spell of congestion, and lets a link that has
 	// become slower for good be seen as such.
 	distanceMemory = 30 * time.Second
-	// greetings is how many statuses a new link trades at once, to time itself.
-	greetings = 3
+	// Greetings is how many statuses a new link trades at once, to time itself.
+	Greetings = 3
 	// overlayEvery is how often the links are reviewed, and shareEvery how often a
 	// neighbor is told of others.
 	overlayEvery = 2 * pulseEvery
@@ -295,7 +295,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 	p.Weak = !p.Source && s.Share < m.tuning.RelayShare
 	p.tickStamp = max(p.tickStamp, s.TickStamp)
 	p.getsTicks = s.TickStamp > 0 && s.TickStamp+uint64(time.Second) > m.tick.Stamp && len(s.Offers) > 0 && s.Offers[0][0].Fed
-	if s.Probe || p.Samples < greetings {
+	if s.Probe || p.Samples < Greetings {
 		m.tell(p)
 	}
 	for l := range m.allLanes {
@@ -338,7 +338,7 @@ func (m *Machine) sendStatuses() {
 // awaitsStatus reports what should not wait: a probe, a greeting, a call for strands or an overdue heartbeat.
 // A link that this node has opened is always timed.
 func (m *Machine) awaitsStatus(p *Peer) bool {
-	urgent := p.Status.Probe || p.probe || p.Samples < greetings || p.wanted > p.toldStrands || m.isOverdue(p)
+	urgent := p.Status.Probe || p.probe || p.Samples < Greetings || p.wanted > p.toldStrands || m.isOverdue(p)
 	return urgent && (m.tuning.Thrift < Mute || (p.Samples == 0 && p.Dialed != "") || m.carriesStream(p))
 }
 

@@ -38,7 +38,7 @@ func (m *Machine) sendTrain() {
 	}
 	needed := m.isNew() || m.wall-t.at > longestUntimed
 	idle := slices.DeleteFunc(slices.Clone(m.Peers), func(p *Peer) bool {
-		busy := p.Samples < greetings-1 || len(p.timed) > 0 || p.probedAt > 0
+		busy := p.Samples < Greetings-1 || len(p.timed) > 0 || p.probedAt > 0
 		return busy || (p.Far && bytes > leastTimedBytes) || (m.seemsLate(p) && !needed)
 	})
 	if len(idle) == 0 {

@@ -85,7 +85,12 @@ func (p *Policy) Far(v *gossip.View, peer *gossip.Peer) bool {
 	if v.Now < p.hidden.until && unlike(v, peer, width) {
 		return true
 	}
-	// On busy hosts even the shortest of a link's few round trips has waited.
-	waits := min(3*p.hostNoise(), margin)
-	return peer.Distance-p.height-peer.Status.Height-base > width+waits
+	return peer.Distance-p.height-peer.Status.Height-base > width+p.leastWait(peer)
+}
+
+// leastWait returns how long even the shortest of a link's round trips may have waited on busy hosts. That is much
+// after the greetings, and soon nothing. If it lasted, such hosts would take regions within a margin for one zone.
+func (p *Policy) leastWait(peer *gossip.Peer) time.Duration {
+	fewness := gossip.Greetings / float64(max(peer.Samples, gossip.Greetings))
+	return time.Duration(float64(min(3*p.hostNoise(), margin)) * fewness * fewness)
 }
