@@ -81,6 +81,23 @@ func (m *Machine) fed() (load, laggards int) {
 	return load, laggards
 }
 
+// waitingFeeds counts those that have a piece here and credit for it, as View.HeldBack and View.Queued do.
+func (m *Machine) waitingFeeds() (heldBack, queued int) {
+	for _, f := range m.uplink.feeds {
+		if !f.found || f.sent >= f.credit || m.Now-f.child.heardAt >= longestQuiet {
+			continue
+		}
+		if m.isBehind(f.cursor) {
+			heldBack++
+		}
+		lateAndLive := !f.bulk && f.waited > m.tuning.Slack && f.waited < maxBehind
+		if lateAndLive && f.child.Window.Standing() > m.tuning.Margin/2 {
+			queued++
+		}
+	}
+	return heldBack, queued
+}
+
 // isActive reports a feed whose child takes pieces.
 func (m *Machine) isActive(f *feed) bool {
 	return (f.sent < f.credit || m.Now-f.sentAt < behindAfter) && f.cursor.block() < f.until && !m.mute(f.child)

@@ -98,9 +98,10 @@ func (m *Machine) historyTurn(l *lane) time.Duration {
 func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 	behind, slow := m.isBehind(l.cursor), m.slowness(l) > 0
 	q := offer.quote
+	room := q.hasRoom() || (present.grade == strained && q.Load <= q.Most*9/10)
 	switch {
 	case m.outgrown(l):
-		return q.hasRoom()
+		return room
 	case behind && m.hostDelay() > shortHost: // it has no time for more
 		return false
 	case m.meetsQueue(l) && sameLink(present.peer, offer.peer): // the move would add a copy to a full link
@@ -110,7 +111,6 @@ func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 	case m.isLate(l) && m.gains(l), behind && !m.hasShown(l):
 		return false
 	}
-	room := q.hasRoom() || (present.grade == strained && q.Load <= q.Most*9/10)
 	return room && (slow || present.ailing(m.slack(present.peer)))
 }
 

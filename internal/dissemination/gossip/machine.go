@@ -162,12 +162,8 @@ func (m *Machine) tune() {
 	m.ownBlockRate = m.growth.perSecond(m.Now)
 	m.IntakeRate, m.BlockRate = m.intake.perSecond(m.Now), m.blockRate()
 	m.Load, _ = m.fed()
-	m.HeldBack, m.ShortOfTime = 0, m.hostDelay() > shortHost
-	for _, f := range m.uplink.feeds {
-		if f.found && f.sent < f.credit && m.isBehind(f.cursor) && m.Now-f.child.heardAt < longestQuiet {
-			m.HeldBack++
-		}
-	}
+	m.HeldBack, m.Queued = m.waitingFeeds()
+	m.ShortOfTime = m.hostDelay() > shortHost
 	if m.source.live {
 		m.StreamRate = m.IntakeRate
 	}

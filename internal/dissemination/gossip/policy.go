@@ -64,6 +64,8 @@ type View struct {
 	// Load is the lanes that it feeds, in hundredths, and HeldBack how many of them are catching up
 	// and wait for the uplink.
 	Load, HeldBack int
+	// Queued is how many of them are of the live stream, and wait for a link that has a standing queue.
+	Queued int
 	// Imports says that the node or one of its parents has a parent in another zone.
 	Imports bool
 	// ShortOfTime says that its timers have long waits for a processor.

@@ -115,3 +115,21 @@ func TestTheShareSettlesCheaplyAndFollowsARealChange(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceWhoseLiveLanesWaitFeedsNoMoreThanItCarries(t *testing.T) {
+	const streamRate, fed, carried, pulse = typicalUplink / 10, 12, 6, 50 * time.Millisecond
+	r := newRelay(streamRate)
+	r.view.Source = true
+	r.run(typicalUplink, 3*time.Second)
+	r.view.Load = 100 * fed
+	for _, r.view.Queued = range []int{gossip.Lanes, fed, 0} {
+		for range 2 * time.Second / pulse {
+			bytes := int(streamRate / gossip.Lanes * carried * pulse.Seconds())
+			r.policy.Acked(&r.view, r.view.Peers[0], gossip.Delivery{Need: gossip.Need{Subscribed: true}, Bytes: bytes})
+			r.run(typicalUplink, pulse)
+		}
+		if limited := r.tuning.Most < 100*(carried+1); limited != (r.view.Queued == fed) {
+			t.Errorf("while %d lanes wait, it says that it can feed %d", r.view.Queued, r.tuning.Most/100)
+		}
+	}
+}

@@ -124,7 +124,7 @@ func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	if late > mostLate {
 		t.Errorf("%d of %d seeds were late", late, runs)
 	}
-	s.Seed = 213
+	s.Seed = 218
 	expectLate(t, "Bursts and very large commands can be late", s, options, longestWait)
 }
 
@@ -142,7 +142,7 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	s := parse(t, text)
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
 	expectOnTime(t, s, options)
-	s.Seed = 2039 // about one seed in thirty is late
+	s.Seed = 2150 // about one seed in a hundred is late
 	expectLate(t, "A hostile receiver can slow others down", s, options, 7000)
 }
 
@@ -177,7 +177,7 @@ func onSharedHosts(s *scenario.Scenario, processors float64) fleet.Options {
 func TestAHerdOnNearlyFullLinesIsOnTime(t *testing.T) {
 	t.Parallel()
 	s := shortened(t, "fleet-herd", 160, 9*time.Second)
-	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 44, 0, 144
+	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 42, 0, 144
 	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, onSharedHosts(s, 2.2), 2600)
 }
 
