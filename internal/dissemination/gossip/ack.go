@@ -177,7 +177,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	if p.back = back; longer < offsetMemory/driftParts {
 		longer = 0
 	}
-	p.longer = longer
+	p.longer, p.shared = longer, ack.Shared
 	d := Delivery{
 		Urgency: ack.Urgency, ArrivedAt: ack.Sent, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
 		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},

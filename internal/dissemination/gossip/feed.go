@@ -91,7 +91,7 @@ func (m *Machine) waitingFeeds() (heldBack, queued int) {
 			heldBack++
 		}
 		lateAndLive := !f.bulk && f.waited > m.tuning.Slack && f.waited < maxBehind
-		if lateAndLive && f.child.Window.Standing() > m.tuning.Margin/2 {
+		if lateAndLive && f.child.Window.Standing()-2*f.child.shared > m.tuning.Margin/2 {
 			queued++
 		}
 	}

@@ -100,6 +100,8 @@ func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 	q := offer.quote
 	room := q.hasRoom() || (present.grade == strained && q.Load <= q.Most*9/10)
 	switch {
+	case m.outgrown(l) && m.wasCurrent(l.track): // a burst passes, and fills the link meanwhile
+		return q.hasRoom()
 	case m.outgrown(l):
 		return room
 	case behind && m.hostDelay() > shortHost: // it has no time for more

@@ -108,6 +108,8 @@ type link struct {
 	timedAt, ackedAt time.Duration
 	// back is the queue that its last Ack met, and longer what the last two both did.
 	back, longer time.Duration
+	// shared is that of its last Ack: half of the queue that it puts down to its own line.
+	shared time.Duration
 	// leastQueue is the least that its pieces have met since it was last sent an Ack.
 	leastQueue time.Duration
 	// queue is what its latest piece met, which came at queueAt.

@@ -64,7 +64,7 @@ type View struct {
 	// Load is the lanes that it feeds, in hundredths, and HeldBack how many of them are catching up
 	// and wait for the uplink.
 	Load, HeldBack int
-	// Queued is how many of them are of the live stream, and wait for a link that has a standing queue.
+	// Queued is how many of them are of the live stream, and wait for a standing queue that is not the child's own.
 	Queued int
 	// Imports says that the node or one of its parents has a parent in another zone.
 	Imports bool
