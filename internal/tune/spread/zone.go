@@ -27,12 +27,14 @@ const turn, historyTurn = 2 * slack, stream.Promise / 2
 func heightOf(v *gossip.View) time.Duration {
 	base := v.Nearest
 	for _, p := range v.Peers {
-		if p.Distance <= v.Nearest+2*zoneWidth {
+		if amongNearest(v, p) {
 			base = min(base, p.Status.Nearest)
 		}
 	}
 	return v.Nearest - base
 }
+
+func amongNearest(v *gossip.View, p *gossip.Peer) bool { return p.Distance <= v.Nearest+2*zoneWidth }
 
 // hiddenLink finds a link between zones that the round trips do not show.
 type hiddenLink struct {
@@ -85,7 +87,27 @@ func (p *Policy) Far(v *gossip.View, peer *gossip.Peer) bool {
 	if v.Now < p.hidden.until && unlike(v, peer, width) {
 		return true
 	}
-	return peer.Distance-p.height-peer.Status.Height-base > width+p.leastWait(peer)
+	doubt := p.leastWait(peer)
+	if mayShareHub(v, peer) {
+		doubt = margin
+	}
+	return peer.Distance-p.height-peer.Status.Height-base > width+doubt
+}
+
+// mayShareHub reports that both nodes may be on slow lines, around one or two that are not. Those have no
+// shorter link to tell of, so no height shows.
+func mayShareHub(v *gossip.View, peer *gossip.Peer) bool {
+	const mostHubs = 2
+	if peer.Distance >= v.Nearest+peer.Status.Nearest || unlike(v, peer, zoneWidth) {
+		return false
+	}
+	hubs := 0
+	for _, p := range v.Peers {
+		if amongNearest(v, p) {
+			hubs++
+		}
+	}
+	return hubs <= mostHubs
 }
 
 // leastWait returns how long even the shortest of a link's round trips may have waited on busy hosts. That is much

@@ -89,6 +89,12 @@ func TestANodeBehindASlowLineStaysInItsZone(t *testing.T) {
 	expectZones(t, all, 2*time.Millisecond, 30*time.Millisecond, inOtherRegions)
 }
 
+func TestTwoSlowLinesInAZoneOfThreeAreNotApart(t *testing.T) {
+	all := sites()[1:]
+	all[0].line, all[1].line = 8*time.Millisecond, 8*time.Millisecond
+	expectZones(t, all, 2*time.Millisecond, 70*time.Millisecond, inOtherRegions)
+}
+
 func TestANameWinsOverDistance(t *testing.T) {
 	all := sites()
 	for i := range all { // each zone has nodes in every region
