@@ -101,8 +101,7 @@ func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 	expectLateDraw(t, "Receivers on busy machines are late", 701205, 701205)
 }
 
-// Each seed draws other arrivals. Of the first, only those that leave less than a quarter of the promise to spare
-// may be late. Those prove no defect, so the expected failure is that of a later seed.
+// Each seed draws other arrivals. Only those that leave less than a quarter of the promise to spare may be late.
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
 	const runs, mostLate, longestWait = 30, 6, 3938
@@ -124,8 +123,14 @@ func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	if late > mostLate {
 		t.Errorf("%d of %d seeds were late", late, runs)
 	}
-	s.Seed = 218
-	expectLate(t, "Bursts and very large commands can be late", s, options, longestWait)
+	s.Seed = 213
+	expectOnTime(t, s, options)
+}
+
+// Its cores take on more lanes in a thin stream than they can feed at the first command of 1 MiB.
+func TestTheFirstLargeCommandInAThinStreamIsOnTime(t *testing.T) {
+	t.Parallel()
+	expectLateDraw(t, "Bursts and very large commands can be late", 800928, 800928)
 }
 
 // Of the hundred receivers that can be dialed, eighty die.
@@ -142,7 +147,7 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	s := parse(t, text)
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
 	expectOnTime(t, s, options)
-	s.Seed = 2150 // about one seed in a hundred is late
+	s.Seed = 2215 // about one seed in thirty is late
 	expectLate(t, "A hostile receiver can slow others down", s, options, 7000)
 }
 
@@ -177,7 +182,7 @@ func onSharedHosts(s *scenario.Scenario, processors float64) fleet.Options {
 func TestAHerdOnNearlyFullLinesIsOnTime(t *testing.T) {
 	t.Parallel()
 	s := shortened(t, "fleet-herd", 160, 9*time.Second)
-	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 42, 0, 144
+	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 56, 0, 144
 	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, onSharedHosts(s, 2.2), 2600)
 }
 
