@@ -141,6 +141,14 @@ func (m *Machine) clogged(p *Peer) bool {
 	return len(p.timed) > 0 && m.wall-p.timed[0].at > p.Distance+m.tuning.Slack
 }
 
+// ackQueue returns how long a child's Acks wait behind its own pieces to this node, if that is long.
+func (m *Machine) ackQueue(p *Peer) time.Duration {
+	if p.queue <= m.tuning.Slack || m.Now-p.queueAt >= longestQuiet {
+		return 0
+	}
+	return min(p.queue, maxLag)
+}
+
 // mute reports a child that owes an Ack, and has not been heard for so long that it may be dead.
 func (m *Machine) mute(p *Peer) bool {
 	patience := 2*p.Distance + m.tuning.Slack + 4*p.Status.HostDelay

@@ -289,7 +289,7 @@ func (m *Machine) ready(f *feed) *held {
 		return nil
 	}
 	f.found, f.waited = true, m.wall-h.since
-	need := Need{Subscribed: true, Waited: f.waited, Yields: f.yields()}
+	need := Need{Subscribed: true, Waited: f.waited, Yields: f.yields(), AckQueue: m.ackQueue(p)}
 	if m.mustWait(p, need) {
 		return nil
 	}

@@ -120,6 +120,8 @@ type Need struct {
 	Waited time.Duration
 	// Yields says that it is of a snapshot or of history, and that nothing should wait long behind it.
 	Yields bool
+	// AckQueue is how long the neighbor's Acks wait on its own jammed uplink, or 0.
+	AckQueue time.Duration
 }
 
 // Urgency says how much a child's reader waits for a link.

@@ -143,3 +143,16 @@ func TestHistoryRestsOnlyForAQueueOnALinkBetweenZones(t *testing.T) {
 		}
 	}
 }
+
+func TestAChildWhoseAcksWaitOnItsJammedUplinkIsStillFed(t *testing.T) {
+	const streamRate, wait = 4e6, 500 * time.Millisecond
+	r := newRelay(streamRate)
+	r.run(typicalUplink, time.Second)
+	child := r.view.Peers[0]
+	child.Children, child.UnackedPieces, child.UnackedBytes = 1, 20, streamRate/gossip.Lanes/4
+	for _, queue := range []time.Duration{0, wait} {
+		if pushes := r.policy.Push(&r.view, child, gossip.Need{Subscribed: true, Waited: wait, AckQueue: queue}); pushes != (queue > 0) {
+			t.Errorf("while Acks wait %v, it pushes: %v", queue, pushes)
+		}
+	}
+}
