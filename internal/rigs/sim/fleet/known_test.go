@@ -147,7 +147,7 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	s := parse(t, text)
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
 	expectOnTime(t, s, options)
-	s.Seed = 2215 // about one seed in thirty is late
+	s.Seed = 2184 // about one seed in thirty is late
 	expectLate(t, "A hostile receiver can slow others down", s, options, 7000)
 }
 
