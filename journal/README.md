@@ -527,3 +527,47 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2511](2511-the-python-examples-has.md): The Python example denied a committed command
 - [2512](2512-the-python-examples-idle-epoch.md): A Python reader without keys was never current after a restore
 - [2513](2513-finalize-believed-a-stray-core.md): `finalize` believed a core that was formatted by mistake
+- [2600](2600-a-restore-that-knew-no-address-signed.md): A restore that knew no address signed (L1)
+- [2601](2601-the-authority-recalls-undone-restores.md): The authority recalls undone restores (W34, W4)
+- [2602](2602-a-snapshot-that-was-not-read-passed-for-good.md): A snapshot that was not read passed for good
+- [2603](2603-a-restore-dropped-the-renewals.md): A restore that signed by itself dropped the renewals
+- [2604](2604-a-restore-moved-the-trim-point.md): A restore from an archive moved the trim point unasked
+- [2605](2605-faults-of-histories-that-stay.md): Faults of histories and upgrades that stay
+- [2606](2606-what-a-test-of-the-restore-fixes-found.md): What a test of the fixes of restores found
+- [2650](2650-looks-must-be-of-one-time.md): Looks at two archives must be of one time
+- [2651](2651-a-store-knows-its-writers.md): A store knows its writers
+- [2652](2652-looks-before-finalize.md): Looks at an archive before finalize
+- [2653](2653-no-later-step-undoes-a-revocation.md): No later step undoes a revocation
+- [2654](2654-a-removed-core-got-valid-files.md): A removed core got valid files
+- [2655](2655-a-learner-voted-before-its-disk-was-measured.md): A learner voted before its disk was measured
+- [2656](2656-renewals-beside-the-last-release.md): Renewals beside v0.4.0
+- [2657](2657-a-narrowing-that-was-cut-short.md): A narrowing that was cut short revoked nothing
+- [2658](2658-snapshots-that-waited-for-an-archive-were-lost.md): Snapshots that waited for an archive were lost
+- [2659](2659-quick-refills-lost-the-renewals.md): Quick refills lost the renewals
+- [2660](2660-keep-latest-revoked-the-running-core.md): `revoke --keep-latest` revoked the running core
+- [2661](2661-an-added-core-could-not-be-added-again.md): An added core could not be added again
+- [2662](2662-a-half-copied-archive-was-begun-anew.md): A half-copied archive was begun anew
+- [2700](2700-a-removal-beside-a-core-set-aside.md): A removal beside a core that is set aside
+- [2750](2750-a-read-index-names-the-newest-branch.md): A current read by v0.4.0's rule passed undone commands
+- [2751](2751-an-undo-that-is-answered-with-from.md): A Go program that answered an `EpochError` with `From` could mix two histories
+- [2752](2752-a-receivers-first-tick.md): A receiver that had just started gave an old verdict
+- [2753](2753-workers-that-were-not-saved.md): Workers that a data folder did not recall
+- [2754](2754-no-deposit-is-whole.md): A receiver vouched for names that it had not heard of
+- [2755](2755-a-standby-adopts-a-stray.md): A standby adopts a worker that never reached its first address
+- [2756](2756-a-standby-tells-its-guests-keys.md): A worker that told no keys filled any post
+- [2757](2757-paused-workers-that-await-forgot.md): Paused workers that `await` forgot
+- [2758](2758-a-retirement-took-later-workers.md): A retirement took workers that began after it
+- [2759](2759-two-attempts-that-failed.md): Two attempts that failed
+- [2800](2800-a-crowd-stayed-at-the-cores.md): A crowd took five copies of a snapshot from the cores
+- [2801](2801-bulk-has-its-own-window.md): On a thin and long line, bulk made the live stream late (the rest of D20)
+- [2802](2802-busy-hosts-hid-the-zones.md): Busy hosts took close regions for one zone (D5, D8)
+- [2803](2803-a-core-fed-more-than-it-carried.md): A core fed more lanes than it carried (D4, D5)
+- [2804](2804-a-laggard-under-a-weak-parent.md): A laggard stayed under a parent that could just keep pace
+- [2805](2805-acks-behind-a-jammed-uplink.md): A child's jammed uplink stopped its own stream (part of D15)
+- [2806](2806-late-deliveries-still-open.md): Late deliveries that are still open
+- [2850](2850-a-waiter-gets-notice.md): A waiter gets notice before it loses its place
+- [2851](2851-a-late-release-ends-the-attempt.md): A late release ends the attempt (W11)
+- [2852](2852-one-judge-of-what-subscriptions-need.md): One judge of what subscriptions need
+- [2853](2853-starts-used-up-a-full-disk.md): Starts used up a full disk
+- [2854](2854-stale-snapshots-at-a-node-in-touch.md): A node that seemed in touch had a stale list of snapshots (W13)
+- [2855](2855-a-lock-outlived-its-owner.md): A lock outlived its owner

@@ -44,6 +44,9 @@ func TestAnOutageKeepsTheLine(t *testing.T) {
 			}
 			from := time.Now().Add(1 + upTo(4*time.Second))
 			to := from.Add(upTo(12 * time.Second))
+			if seed%10 == 0 {
+				to = to.Add(time.Hour)
+			}
 			var order []int
 			var all sync.WaitGroup
 			const callers = 6

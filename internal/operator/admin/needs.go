@@ -62,8 +62,10 @@ func placeOf(p *v1.Progress) (next uint64, text string) {
 	if p.GetShort() {
 		return 0, "a worker is missing"
 	}
-	next = cmp.Or(p.GetUndoneFrom(), p.GetNextIndex())
-	return next, fmt.Sprint("at index ", next)
+	if p.GetUndoneFrom() > 0 { // That worker is reported, though another may be further back.
+		return 0, "it has applied undone commands"
+	}
+	return p.GetNextIndex(), fmt.Sprint("at index ", p.GetNextIndex())
 }
 
 // behind names the subscriptions that have not reached an index, and the receivers that were last heard short of it.

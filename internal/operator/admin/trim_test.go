@@ -32,6 +32,8 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		status := &v1.NodeStatus{Name: "r1", LastIndex: 99, Progress: []*v1.Progress{{Name: "billing", NextIndex: next, Short: short}}}
 		return []*v1.Sighting{{Status: status, AgeSeconds: age, Live: age == 0}}
 	}
+	undone := report(120, 0, false)
+	undone[0].GetStatus().GetProgress()[0].UndoneFrom = 100
 	for name, c := range map[string]struct {
 		sightings []*v1.Sighting
 		atCores   []string
@@ -43,6 +45,7 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		"one that passes for the last":   {sightings: report(2, 61, false), holds: "r1/billing"},
 		"a dead worker beside another":   {sightings: report(100, 0, true), holds: "r1/billing"},
 		"a worker before the trim":       {sightings: report(1, 0, false), holds: "r1/billing"},
+		"an undone worker":               {sightings: undone, holds: "r1/billing"},
 		"a core that is down":            {sightings: report(100, 0, false), atCores: []string{"c2/maps"}, holds: "c2/maps"},
 	} {
 		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}
