@@ -16,3 +16,6 @@ Those are told by their numbers, so the encoding stays. **Test:** `TestNoAncesto
 
 **Open: `Restores` repeats if changing majorities are restored without `found`.** Signatures for the cores 1, 2, 3, 1, 2, 3 may be two restores of all, or three of two each, and the authority sees the same.
 **Test:** `TestRestoresOnChangingMajoritiesAreCountedWithoutFound`, marked.
+
+**A reader mixed two histories after a restore to before the first command,** also with v0.4.0. The next restore dropped that fork, but kept the older ones, which it had limited. Now the list ends there.
+Drafts that v0.4.0 makes of such a backup differ, so restore all cores with one release. **Test:** `TestARestoreRevivesNoEpochThatAnEarlierOneHasWhollyUndone`.

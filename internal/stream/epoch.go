@@ -24,7 +24,10 @@ type Epoch struct {
 // Restored returns the epoch, as yet without a number, that goes on from e's commands before an index.
 func (e Epoch) Restored(firstIndex uint64) Epoch {
 	var earlier []byte
-	forks := slices.DeleteFunc(slices.Collect(e.Forks), func(f Fork) bool { return f.FirstIndex <= 1 })
+	forks := slices.Collect(e.Forks)
+	if fresh := slices.IndexFunc(forks, func(f Fork) bool { return f.FirstIndex <= 1 }); fresh >= 0 {
+		forks = forks[:fresh] // That restore kept no command of any epoch before it.
+	}
 	if len(forks) >= MaxForks {
 		forks = withoutOne(forks[:MaxForks])
 	}

@@ -88,3 +88,14 @@ func TestNoAncestorGivesWayToAnUndoneEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreRevivesNoEpochThatAnEarlierOneHasWhollyUndone(t *testing.T) {
+	epoch := stream.Epoch{Number: 20, FirstIndex: 1}
+	for _, firstIndex := range []uint64{3, 1, 4} {
+		epoch = epoch.Restored(firstIndex)
+		epoch.Number = epoch.Parent + 10
+	}
+	if (subscribe.Position{Index: 3, Epoch: 20}).Prove(epoch, stream.Branch{}) == nil {
+		t.Error("a reader of undone commands may read on")
+	}
+}
