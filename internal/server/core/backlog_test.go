@@ -132,6 +132,24 @@ func TestACoreIsNotCountedAsVotingWhileItCatchesUp(t *testing.T) {
 	})
 }
 
+func TestNothingHoldsBackTheBacklogOfACoreThatCommitsWaitFor(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client := c.dial()
+		c.submit(client, 1, 1)
+		c.awaitStored(2)
+		c.stop(2)
+		c.submit(client, 400, 50_000)
+		time.Sleep(stream.Promise / 2)
+		c.stop(1)
+		c.start(2)
+		began := time.Now()
+		if c.submit(client, 1, 1); time.Since(began) > stream.Promise {
+			t.Errorf("on a wide link, 20 MB held up a commit for %v", time.Since(began))
+		}
+	})
+}
+
 func TestAPublicationWaitsForACoreThatIsCatchingUp(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := withBacklog(t, 40, nothing)

@@ -166,6 +166,9 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	t.planRoutes(v, &plan, ways)
 	t.pace(v, &plan, ways)
 	streamRate := t.lastDetail.bytesPerSecond + t.foreign.PerSecond(v.Now)
+	if !plan.Opinion.Late {
+		t.catchUp.carried = v.Saving.OnWire(t.foreign.PerSecond(v.Now))
+	}
 	plan.HistoryRate, plan.WantBytes = t.yield.plan(v, ways, streamRate), t.refill.plan(v, ways, streamRate)
 	t.spare(v, &plan.Opinion, ways, streamRate)
 	// Until a majority is up to date, more batches and proposals would only compete
@@ -196,7 +199,7 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
 	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
-	plan.FeedRate = t.feedRate(v)
+	plan.FeedRate, u.missed = t.feedRate(v), v.Missed().Has(v.Self)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {

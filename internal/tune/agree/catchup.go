@@ -22,18 +22,25 @@ const (
 	roundsBeforeCheckpoint = 2
 	// cursorQueue is the queue that a cursor aims for. It has a price, so spare copies give way.
 	cursorQueue = leastPrice * 5 / 4
+	// missedQueue is its aim while commits wait for this core. Gossip aims for less, and so leaves it the link.
+	missedQueue = 3 * leastPrice
 	// firstWindowBytes takes a link of 100 Mbit/s 20 ms.
 	firstWindowBytes = 256 << 10
-	// standstillBytes is the first window while the cluster waits for this core.
-	standstillBytes = 16 << 20
+	// While the cluster waits for this core, the first window holds so much of the stream. Any link that has
+	// carried the stream is rid of that before a parent times out.
+	standstillFor = outage / 2
 )
 
 // catchUp decides when a core is late, and whose blocks it then takes in place of
 // batches. Either way each byte comes once.
 type catchUp struct {
 	late, cutOff bool
+	// missed says that commits wait for this core.
+	missed bool
 	// lateAt is when it last was.
 	lateAt time.Duration
+	// carried is the stream's bytes a second on the wire, when it last was on time.
+	carried float64
 	// excused is the lag that blocks could not make up, while it pulls the batches of that time.
 	excused time.Duration
 
@@ -69,16 +76,20 @@ func (u *catchUp) arrived(now time.Duration, bytes int, s flow.Sample) {
 	u.pace.arrived(now, bytes, s.RoundTrip)
 	// A block is not in its own way, however long it takes on a slow link.
 	s.Queue = max(s.Queue-s.RoundTrip*time.Duration(bytes)/time.Duration(s.FlightBytes), 0)
-	if u.filled = u.filled || u.window.Standing() > cursorQueue; u.filled {
-		s.Queue = max(s.Queue, cursorQueue-cursorQueue/slowGrowth)
+	aim := cursorQueue
+	if u.missed {
+		aim = missedQueue
 	}
-	u.window.Acked(now, s, cursorQueue)
+	if u.filled = u.filled || u.window.Standing() > aim; u.filled {
+		s.Queue = max(s.Queue, aim-aim/slowGrowth)
+	}
+	u.window.Acked(now, s, aim)
 }
 
 // firstWindow returns the window to start with. It is there to leave room for the live
 // stream, which stands still while the parent hears no majority that is on time.
 // On a link that has had a long queue it is the least, or each change of parent would make another.
-func firstWindow(v *paxos.View, w *ways, parent record.Core) flow.Window {
+func (u *catchUp) firstWindow(v *paxos.View, w *ways, parent record.Core) flow.Window {
 	if w.price(parent, v.Self) > standsFor/2 {
 		return flow.WindowOf(1)
 	}
@@ -87,7 +98,7 @@ func firstWindow(v *paxos.View, w *ways, parent record.Core) flow.Window {
 		return p.Run == 0 || p.Sure && !p.Opinion.Late
 	})
 	if onTime.Len() < v.Majority() && v.Me().Opinion.Price[parent] <= untriedPrice {
-		return flow.WindowOf(standstillBytes)
+		return flow.WindowOf(max(int(u.carried*standstillFor.Seconds()), firstWindowBytes))
 	}
 	return flow.WindowOf(firstWindowBytes)
 }
@@ -163,7 +174,7 @@ func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Dur
 	dead := !w.alive.Has(u.parent) && best != v.Self && v.Peers[best].Opinion.Gone.Has(u.parent)
 	if (useless || nearer || dead) && best != u.parent {
 		u.parent, u.progressAt, u.leastLag, u.drainedAt = best, v.Now, v.Lag, 0
-		u.window, u.filled = firstWindow(v, w, best), false
+		u.window, u.filled = u.firstWindow(v, w, best), false
 		u.pace = feedPace{since: v.Now, firstHead: v.Peers[best].LastBlock}
 	}
 }

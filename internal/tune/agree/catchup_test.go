@@ -9,9 +9,17 @@ import (
 )
 
 // behind returns a scene in which some cores lag by a second, and the others have more blocks.
-func behind(self record.Core, late paxos.Set) *scene {
+func behind(self record.Core, late paxos.Set) *scene { return behindAStream(self, late, 0) }
+
+// behindAStream is the same after a second of batches.
+func behindAStream(self record.Core, late paxos.Set, bytesPerSecond int) *scene {
 	s := newScene(self, 3, 1)
-	s.run(time.Second, nil)
+	s.run(time.Second, func(paxos.Plan) bool {
+		if bytesPerSecond > 0 {
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Trail, Bytes: bytesPerSecond / 1000})
+		}
+		return false
+	})
 	for c := range s.view.All.All() {
 		if p := &s.view.Peers[c]; late.Has(c) {
 			p.Opinion.Late = true
@@ -113,8 +121,30 @@ func TestACheckpointIsTheLastResort(t *testing.T) {
 
 func TestTheWindowStartsLargeOnlyIfNothingCanBeDecidedMeanwhile(t *testing.T) {
 	for late, large := range map[paxos.Set]bool{west: false, east | west: true} {
-		if bytes := behind(5, late).plan.WindowBytes; bytes > 1<<20 != large {
+		if bytes := behindAStream(5, late, 40e6).plan.WindowBytes; bytes > 1<<20 != large {
 			t.Errorf("with %07b late, the window is %d", late, bytes)
+		}
+	}
+}
+
+func TestTheFirstWindowIsSmallOnALinkThatHasCarriedLittle(t *testing.T) {
+	if bytes := behindAStream(5, east|west, 1e6).plan.WindowBytes; bytes > 256<<10 {
+		t.Errorf("it is %d", bytes)
+	}
+}
+
+func TestOnlyACoreThatCommitsWaitForHoldsItsWindowAgainstGossipsQueue(t *testing.T) {
+	for late, holds := range map[paxos.Set]bool{west: false, east | west: true} {
+		s := behind(5, late)
+		parent, first := s.plan.Opinion.Parent.First(), s.plan.WindowBytes
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
+		for range 3 {
+			s.view.Me().LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: 20 * ms, FlightBytes: s.plan.WindowBytes})
+			s.run(100*ms, nil)
+		}
+		if s.plan.WindowBytes >= first != holds {
+			t.Errorf("with %07b late, the window went from %d to %d", late, first, s.plan.WindowBytes)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package agreement_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -44,4 +45,20 @@ func takeoverGap(t *testing.T, thin agreement.Thin, seed uint64) time.Duration {
 	}
 	t.Logf("seed %d: a gap of %v", thin.Seed, flow.LongestGap)
 	return flow.LongestGap
+}
+
+func TestCommitsWaitForABacklogNoLongerThanItTakesToCross(t *testing.T) {
+	t.Parallel()
+	const away, seeds = 4 * time.Second, 3
+	for _, streams := range []float64{1.2, 2, 4} {
+		thin := agreement.Thin{Gateways: [3]float64{agreement.West: streams}, Buffer: 50 * time.Millisecond}
+		thin.Absent, thin.AbsentFor, thin.Lost = 0b1100000, away, 0b11
+		oneCopy := time.Duration(float64(away) / streams)
+		for seed := range uint64(cmp.Or(*seedCount, seeds)) {
+			thin.Seed = *firstSeed + seed
+			if flow, err := agreement.RunThin(thin); err != nil || flow.LongestGap > oneCopy+time.Second/2 {
+				t.Errorf("seed %d: commits paused for %v, where one copy takes %v: %v", thin.Seed, flow.LongestGap, oneCopy, err)
+			}
+		}
+	}
 }
