@@ -1,12 +1,14 @@
 package sequencer_test
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -171,4 +173,41 @@ func TestARepeatThatIsNotCachedIsFoundInTheLog(t *testing.T) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
+}
+
+func expectFirstIndex(t *testing.T, answer sequencer.Outcome) {
+	t.Helper()
+	var failure error
+	if answer.Verdict == sequencer.Expired {
+		failure = errors.New("the command is expired")
+	} else if answer.Verdict != sequencer.Committed || answer.Index != 1 {
+		t.Errorf("got %+v", answer)
+	}
+	knownbug.Always(t, "A retry of an old command may not learn its index", failure)
+}
+
+func TestARepeatOfATrimmedCommandGetsItsIndex(t *testing.T) {
+	s := replay(t, record.State{}, nil)
+	s.Apply(batch(append(commands(0, 1), commands(1, 1)...)...), nil)
+	cut, _ := s.Seal(1)
+	s = replay(t, record.State{Checkpoint: cut.Header, Last: cut.Header, Table: tableOf(s)}, nil)
+	answer := inTurn(s, 1, 0, 1)[0]
+	if answer.Verdict == sequencer.Uncached {
+		answer = sequencer.Search(answer, func(uint64) (stream.Block, error) { return stream.Block{}, errors.New("trimmed") })[0]
+	}
+	expectFirstIndex(t, answer)
+}
+
+func TestARepeatIsFoundHoweverMuchOfTheStreamHasFollowed(t *testing.T) {
+	const last = 2000 // blocks of 1 MiB
+	other := stream.AppendEntry(nil, stream.Entry{Client: 2, Seq: 1, Data: make([]byte, stream.MaxCommandBytes)})
+	miss := sequencer.Outcome{Verdict: sequencer.Uncached, Client: 1, Seq: 1, Count: 1, Block: last}
+	got := sequencer.Search(miss, func(number uint64) (stream.Block, error) {
+		block := stream.Block{Header: stream.Header{Number: number, FirstIndex: number, Count: 1}, Body: other}
+		if number == 1 {
+			block.Body = stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: 1})
+		}
+		return block, nil
+	})
+	expectFirstIndex(t, got[0])
 }
