@@ -48,5 +48,5 @@ func TestCoresThatReturnBehindAThinLinkCatchUp(t *testing.T) {
 			behind = errors.Join(behind, fmt.Errorf("at the load's end a node is %v commands behind", lag))
 		}
 	}
-	knownbug.Sometimes(t, "Cores that return behind a thin link stay behind", behind)
+	knownbug.Always(t, "Cores that return behind a thin link stay behind", behind)
 }

@@ -3,6 +3,7 @@ package core_test
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -39,6 +40,24 @@ func TestEverySizeCommitsAndRestarts(t *testing.T) {
 				c.check(i, 1)
 			}
 		})
+	}
+}
+
+// In virtual time computing takes no time, and the race detector's run has one thread. This judges answers only.
+func TestCoresAgreeOnTheRealClockWithSeveralThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	c := newCluster(t, 3)
+	client := c.dial()
+	for i := range 3 {
+		c.submit(client, 200, 1000)
+		c.stop(i)
+		c.submit(client, 200, 1000)
+		c.disks[i].PowerCut()
+		c.start(i)
+		c.awaitReady(i)
+	}
+	for i := range 3 {
+		c.check(i, 1)
 	}
 }
 

@@ -96,3 +96,17 @@ func TestThinUplinksGetFewBlocksHoweverQuickCommitsAre(t *testing.T) {
 		t.Errorf("a block waits for %v", s.plan.SealEvery)
 	}
 }
+
+func TestBlocksStayLongUntilTheStreamIsMeasuredAndWhileALinkHasAQueue(t *testing.T) {
+	s := newScene(3, 3, 1)
+	s.view.Fleet.Uplink = 1000 * mbit
+	s.run(10*time.Second, nil) // The prices of a start fall.
+	for _, step := range []struct{ length, price, seal time.Duration }{
+		{time.Second, 0, 20 * ms}, {10 * time.Second, 0, 10 * ms}, {time.Second, 20 * ms, 20 * ms},
+	} {
+		s.view.Peers[6].Opinion.Price[0] = step.price
+		if s.flow(4<<20, step.length); s.plan.SealEvery != step.seal {
+			t.Errorf("at %+v a block waits for %v", step, s.plan.SealEvery)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func slowReturn(t *testing.T, queue time.Duration, seeds uint64) error {
 
 func TestARegionThatReturnsOverShallowQueuesChangesNoLeader(t *testing.T) {
 	t.Parallel()
-	const steadySeeds, mostSeeds = 6, 40
+	const steadySeeds, mostSeeds = 6, 200
 	slow := slowReturn(t, 15*time.Millisecond, steadySeeds)
 	if slow != nil {
 		t.Fatal(slow)
