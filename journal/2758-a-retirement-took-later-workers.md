@@ -13,3 +13,6 @@
 
 **Weighed.** To have `retire` wait for the poll. A line that fails just then would leave it without an answer.
 A `retire` of the same name at another depot also asks this one, so if it comes before the poll, the count begins only then.
+
+**Wrong on the way.** A name that was retired before its depot had heard of its enrolment came back, as `TestTheRosterAndItsTimesOutlastAllCores` showed.
+Workers that a `retire` has asked about are no longer new (`TestARetirementThatHasAskedIsAboutTheWorkersSoFar`).

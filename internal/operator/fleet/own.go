@@ -106,7 +106,7 @@ func (v *View) followRoster(forgotten generations) {
 			board.Recall(name, progress.Roll{Generation: uint64(g), Most: m.Workers[name], Posts: m.Posts[name]})
 		case forgotten[name] != g:
 			forgotten[name] = g
-			if !board.Rolls()[name].IsNew() {
+			if !board.IsNew(name) {
 				board.Forget(name)
 			}
 		}

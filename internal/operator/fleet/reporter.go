@@ -197,7 +197,7 @@ func (r *Reporter) addRolls(to *v1.Sighting) {
 		if roll.Most > 1 {
 			to.Crews[name] = roll.Most
 		}
-		if roll.IsNew() {
+		if r.board.IsNew(name) {
 			to.NewNames = append(to.NewNames, name)
 		}
 		if roll.Generation != 0 {

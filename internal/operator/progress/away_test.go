@@ -46,3 +46,13 @@ func TestNoWorkerIsCountedWithoutItsPosition(t *testing.T) {
 		}
 	})
 }
+
+func TestARetirementThatHasAskedIsAboutTheWorkersSoFar(t *testing.T) {
+	run(t, func(r *rig) {
+		r.work(1)
+		before := r.IsNew("billing")
+		if r.Running("billing", time.Now()); !before || r.IsNew("billing") {
+			t.Errorf("new before the question: %v, and after it: %v", before, r.IsNew("billing"))
+		}
+	})
+}

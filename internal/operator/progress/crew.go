@@ -55,8 +55,14 @@ type crew struct {
 	askedAt time.Duration
 }
 
-// IsNew reports whether the name has had workers, and the roster is not known to have it. No retirement is known to be about them.
-func (r Roll) IsNew() bool { return r.Generation == 0 && r.Most > 0 }
+// IsNew reports whether a name has had workers that no retirement is known to be
+// about: they have no generation, and no core has asked who runs.
+func (b *Board) IsNew(name string) bool {
+	b.lock()
+	defer b.mu.Unlock()
+	c := b.crews[name]
+	return c != nil && c.Generation == 0 && c.Most > 0 && c.next == nil
+}
 
 func (b *Board) beginRecount(name string, asked time.Duration) {
 	if c := b.crews[name]; c != nil && asked > c.askedAt {
