@@ -548,6 +548,8 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2661](2661-an-added-core-could-not-be-added-again.md): An added core could not be added again
 - [2662](2662-a-half-copied-archive-was-begun-anew.md): A half-copied archive was begun anew
 - [2700](2700-a-removal-beside-a-core-set-aside.md): A removal beside a core that is set aside
+- [2701](2701-a-core-that-commits-wait-for.md): A core that commits wait for (H21)
+- [2702](2702-a-retry-that-is-expired.md): A retry that is expired (O1)
 - [2750](2750-a-read-index-names-the-newest-branch.md): A current read by v0.4.0's rule passed undone commands
 - [2751](2751-an-undo-that-is-answered-with-from.md): A Go program that answered an `EpochError` with `From` could mix two histories
 - [2752](2752-a-receivers-first-tick.md): A receiver that had just started gave an old verdict
