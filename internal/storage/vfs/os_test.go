@@ -37,7 +37,7 @@ func TestAFileIsLockedThroughADescriptorThatCanWrite(t *testing.T) {
 	if err := errors.Join(written, err); err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(lock.(*os.File).Truncate(0), lock.Close()); err != nil {
+	if err := errors.Join(lock.(heldLock).file.Truncate(0), lock.Close()); err != nil {
 		t.Error(err)
 	}
 }
