@@ -27,6 +27,8 @@ Slices of 2 KiB had waited on the children's lines, and passed for timings of th
 
 **No gain:** a slice as proof; no stall while slices come; a longer queue for bulk inside a zone, which cost a copy.
 
+In the lab, on a busy machine, 24 depots took 1.4 and 1.6 copies in 13 and 21 s, for 5.4 in 15 s.
+
 **Cost.** The trees are deeper. The simulated load takes 9 s on idle hosts, where whole pieces took 6.5 s and five copies.
 
 **Tests.** `TestACrowdTakesFewCopiesOfASnapshotFromTheCores`, `TestSlicesThatWaitOnTheChildrensLinesDoNotTimeTheUplink`.

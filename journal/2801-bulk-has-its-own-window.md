@@ -25,6 +25,8 @@ Over 600 ms, the simulated wait fell from 4.7 to 9.5 s to 1.0 to 1.9.
 **What failed.** Under a policy that never pushes, one slice is under way at a time, and half a window never made the window grow. `TestEveryReaderEndsUpWithItsBlocksWhateverHappens` caught that.
 A slice that goes alone now fills the window.
 
+**Still open.** Of 240 simulated runs, one on 1 Mbit/s and 20 ms waited 3.1 s. It was not traced. A second real run beside old log on 10 Mbit/s waited 1.9 s.
+
 **Cost.** Each slice is acknowledged. On a long link that loses packets, bulk beside a live stream backs off at each loss.
 
 **Tests.** `TestTheLiveStreamGoesFirstOnAThinAndLongLine`, `TestASnapshotFromSeveralCoresMakesNoOtherReaderLate`.

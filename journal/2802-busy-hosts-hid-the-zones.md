@@ -20,6 +20,8 @@ But it stayed that wide after forty round trips, and thin uplinks make as much n
 
 **What the fix broke.** Draw 182 was then late in 26 of 48 runs with other random choices, for 13. Two of its far zone's three receivers have slow lines. The third has no shorter link to tell of,
 so no height shows, and the two took each other for far. The noise had hidden that in some runs. A node with at most two nearest neighbors now allows 20 ms to one whose shortest link is like its own.
-That left 3 of 48. Of the draw's next 160 seeds of arrivals, no feasible one is late; 3 of 58 had been.
+That left 3 of 48. Of the draw's first 160 seeds of arrivals, no feasible one is late; 3 of 58 had been.
+
+**On fresh seeds,** with all of 2800 to 2805, 11 of 300 ordinary draws from 900,000 on are late, for 19. Two are late on a link between regions, for ten. Two of the 11 had been on time.
 
 **Tests.** `TestBusyHostsTellCloseRegionsApartBeforeTheirLinkIsFull` waited 3.1 to 3.8 s on four seeds, and now 0.1. `TestTwoSlowLinesInAZoneOfThreeAreNotApart`.
