@@ -550,6 +550,7 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2700](2700-a-removal-beside-a-core-set-aside.md): A removal beside a core that is set aside
 - [2701](2701-a-core-that-commits-wait-for.md): A core that commits wait for (H21)
 - [2702](2702-a-retry-that-is-expired.md): A retry that is expired (O1)
+- [2703](2703-thin-links-and-blind-spots.md): Thin links and blind spots (D7, D11, F8, C29, C34)
 - [2750](2750-a-read-index-names-the-newest-branch.md): A current read by v0.4.0's rule passed undone commands
 - [2751](2751-an-undo-that-is-answered-with-from.md): A Go program that answered an `EpochError` with `From` could mix two histories
 - [2752](2752-a-receivers-first-tick.md): A receiver that had just started gave an old verdict
@@ -573,3 +574,4 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2853](2853-starts-used-up-a-full-disk.md): Starts used up a full disk
 - [2854](2854-stale-snapshots-at-a-node-in-touch.md): A node that seemed in touch had a stale list of snapshots (W13)
 - [2855](2855-a-lock-outlived-its-owner.md): A lock outlived its owner
+- [2856](2856-two-rare-failures.md): Two rare failures, found and not fixed
