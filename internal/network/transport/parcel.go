@@ -58,9 +58,9 @@ func (p *Parcel) use(bulk []byte) *Parcel {
 	}
 	if p.users == 0 {
 		keptParcels.Add(1)
+		p.plain = bulk
 	}
 	p.users++
-	p.plain = bulk
 	return p
 }
 

@@ -93,6 +93,20 @@ func TestAParcelServesOnlyForItsOwnBytes(t *testing.T) {
 	}
 }
 
+// Only the race detector sees this fail: a writer reads a full Parcel without its lock.
+func TestAnotherUserLeavesAFullParcelAsItIs(t *testing.T) {
+	bulk := noise(minParcelBytes)
+	parcel := new(Parcel).use(bulk)
+	defer parcel.Release()
+	parcel.fill()
+	var second sync.WaitGroup
+	second.Go(func() { parcel.use(bulk).Release() })
+	if got, want := len(parcel.encrypted()), len(bulk)+parcelOverheadBytes; got != want {
+		t.Errorf("the parcel has %d bytes, want %d", got, want)
+	}
+	second.Wait()
+}
+
 func TestAParcelThatIsFilledAgainHasANewKey(t *testing.T) {
 	from, to := pair(t, nil)
 	var parcel Parcel

@@ -37,17 +37,15 @@ func (c *cluster) restoreLastDisk(files faultfs.Snapshot, restored ...int) (repo
 func TestTheLastDiskBringsBackWhatWasJustAcknowledged(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
+		// With the third core down, a follower's vote is on disk before the decision, and the block waits for its next vote.
+		leader := c.leader()
+		follower, third := (leader+1)%3, (leader+2)%3
+		c.stop(third)
 		client := c.dial()
 		for range 5 {
 			c.submit(client, 3, 50)
 		}
-		// A majority has the commands now, and a follower stores their block only with its next vote.
-		var survivor faultfs.Snapshot
-		for i, disk := range c.disks {
-			if files := disk.Snapshot(dataDir); survivor == nil && c.hasStored(i, uint64(len(c.committed))) {
-				survivor = files
-			}
-		}
+		survivor := c.disks[follower].Snapshot(dataDir)
 		c.stop(0, 1, 2)
 		if report := c.restoreLastDisk(survivor, 0, 1); report.Last.NextIndex() == report.End.NextIndex() {
 			t.Fatal("every command was in a block, so this tests nothing")
