@@ -183,17 +183,15 @@ func loadEpoch(ctx context.Context, s Store, m Manifest) (*epoch, error) {
 		return nil, err
 	}
 	e.reached, e.lostEnd = reached, err
-	starts, startsErr := listAll(ctx, s, e.starts(), parseStart)
 	forks, forksErr := listAll(ctx, s, e.branches(), parseBranch)
 	gaps, gapsErr := listAll(ctx, s, e.gaps(), parseGap)
 	forks, usedErr := e.upToLastUsed(ctx, forks)
-	if len(starts) > 0 {
-		e.begins = starts[len(starts)-1]
-	}
 	if tip := branchOf(reached); len(forks) == 0 || tip.number >= forks[len(forks)-1].number {
 		forks = append(slices.DeleteFunc(forks, func(b branchName) bool { return b == tip }), tip)
 	}
 	e.forks, e.accepted = forks, gaps
+	begins, startsErr := e.readStart(ctx)
+	e.begins = begins
 	return e, errors.Join(startsErr, forksErr, gapsErr, usedErr, e.loadUndone(ctx))
 }
 

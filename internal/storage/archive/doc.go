@@ -2,13 +2,14 @@
 // A Writer adds what an archive lacks, a History reads it, and Verify checks it.
 //
 //	archive                              a random id, by which a cluster knows it
+//	.new                                 emptied once the archive has blocks
 //	places/ID_SHA256                     where that id belongs
 //	sightings/RANK-EPOCH_SNAPSHOT/TIME   when a snapshot was in use
 //	retentions/SPAN                      what writers have asked it to keep; the longest counts
 //	undone/RANK-EPOCH/BRANCH             a branch that does not count, despite its number
 //	revocations/SHA256
 //	RANK-EPOCH/manifest                  one folder for each format or restore, with a receipt beside it
-//	RANK-EPOCH/starts/START              where the retention has cut; the highest counts
+//	RANK-EPOCH/starts/START              where a writer began, or the retention has cut; see readStart
 //	RANK-EPOCH/end                       how far a writer has come
 //	RANK-EPOCH/checkpoints/BLOCK-…       each with a receipt beside it
 //	RANK-EPOCH/snapshots/INDEX-…_SHA256  likewise

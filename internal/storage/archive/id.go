@@ -191,18 +191,21 @@ func (w *Writer) markPlace(ctx context.Context) error {
 func idObject(id string) []byte { return []byte(idPrefix + id + "\n") }
 
 func (w *Writer) create(ctx context.Context) (id string, _ error) {
-	foreign, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
-		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
-		own := isEpoch ||
-			slices.Contains([]string{idName, revocationsFolder, sightingsFolder, placesFolder, writersFolder, undoneFolder, spansFolder}, name)
-		return name, !own && name != "lost+found" && !strings.HasPrefix(name, ".")
+	names, err := listAll(ctx, w.Store, "", func(name string) (string, bool) {
+		return name, name != "lost+found" && !strings.HasPrefix(name, ".")
 	})
-	if len(foreign) > 0 {
-		return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store,
-			foreign[0])
+	for _, name := range names {
+		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
+		own := []string{idName, revocationsFolder, sightingsFolder, placesFolder, writersFolder, undoneFolder, spansFolder}
+		if !isEpoch && !slices.Contains(own, name) {
+			return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store, name)
+		}
 	}
 	if err == nil && w.Registry != nil {
 		_, err = w.Registry.Admit(ctx, "", Unmarked)
+	}
+	if err == nil && w.Registry != nil && len(names) == 0 {
+		err = w.Store.Create(ctx, newMark, []byte(newText))
 	}
 	if err == nil {
 		err = w.Store.Create(ctx, idName, idObject(rand.Text()))

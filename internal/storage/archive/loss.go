@@ -71,12 +71,12 @@ func (e *epoch) confirm(ctx context.Context, loss error, block uint64) error {
 	if !IsLoss(loss) {
 		return loss
 	}
-	starts, err := listAll(ctx, e.store, e.starts(), parseStart)
+	now, err := e.readStart(ctx)
 	if err != nil {
 		return err
 	}
-	if n := len(starts); n > 0 {
-		if now := starts[n-1]; now != e.begins && now.first.Block >= block {
+	if now != (start{}) {
+		if now != e.begins && now.first.Block >= block {
 			return &ExpiredError{now.oldest.NextIndex}
 		}
 		return loss

@@ -21,8 +21,6 @@ type claim struct {
 	claimed atomic.Uint64
 	// lacking says that the archive may lack blocks before its end, which the source has.
 	lacking atomic.Bool
-	// hadBlocks says that the writer has found the archive to have some.
-	hadBlocks atomic.Bool
 }
 
 // word is what a report says, apart from empty blocks. The cores hear nothing of those, or it would cause more.
@@ -45,7 +43,6 @@ func (s *session) noteProgress(ctx context.Context, problem string) error {
 	if last.Number == 0 {
 		return nil
 	}
-	s.hadBlocks.Store(true)
 	if last != s.noted.end {
 		if err := s.moveEnd(ctx, last); err != nil {
 			return err
@@ -85,6 +82,9 @@ func (s *session) moveEnd(ctx context.Context, last stream.Header) error {
 		}
 	}
 	if !s.noted.receipt {
+		if err := s.emptyNewMark(ctx); err != nil {
+			return err
+		}
 		if err := put(ctx, s.store, s.receipt(), nil); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -218,25 +219,28 @@ func (s *session) lastInCommon(ctx context.Context) (branchName, Point, error) {
 
 // startAtSource has the epoch begin where the source does. untouched says that it seems never to have had a block.
 func (s *session) startAtSource(ctx context.Context, rank uint64, untouched bool) error {
-	isFirst, err := s.hasNoOtherEpoch(ctx)
+	a, err := openOrEmpty(ctx, s.store)
 	if err == nil {
-		err = s.holdSource(ctx, isFirst)
+		err = s.holdSource(ctx, len(a.epochs) == 0 || slices.Equal(a.epochs, []epochFolder{s.epochFolder}))
 	}
 	if err != nil {
 		return err
 	}
 	begins := start{rank, pointBefore(s.head.First), pointBefore(s.head.Oldest)}
-	if isFirst && untouched && begins.oldest.NextIndex > s.bounds().oldest.NextIndex {
-		err = s.checkIsNew(ctx, Gap{s.bounds().oldest, begins.oldest})
+	if untouched {
+		err = s.checkBeginning(ctx, a, begins.oldest)
 	}
 	if err == nil && begins.first.Block > 0 {
 		err = s.storeCheckpoint(ctx, begins.first.Block)
 	}
 	if err == nil && s.reached.Number == 0 {
-		begins, err = s.joinedToPast(ctx, begins)
+		begins, err = s.joinedToPast(ctx, a, begins)
 	}
 	if err == nil && s.reached.Number == 0 {
 		err = s.writeEnd(ctx, stream.Header{})
+	}
+	if err == nil && untouched && begins.oldest.Block > 0 {
+		err = s.markFirst(ctx, begins)
 	}
 	if err == nil {
 		err = put(ctx, s.store, s.start(begins), nil)
@@ -253,13 +257,7 @@ func (s *session) startAtSource(ctx context.Context, rank uint64, untouched bool
 
 // joinedToPast moves a restored epoch's start back to where the earlier epochs end, so that a trim since the
 // restore is a gap like any other.
-func (s *session) joinedToPast(ctx context.Context, begins start) (start, error) {
-	a, err := Open(ctx, s.store)
-	if errors.Is(err, ErrNoArchive) {
-		return begins, nil
-	} else if err != nil {
-		return begins, err
-	}
+func (s *session) joinedToPast(ctx context.Context, a *Archive, begins start) (start, error) {
 	past, err := a.inheritedBy(ctx, s.epoch)
 	if past == nil || past.End.Block >= begins.oldest.Block {
 		return begins, err
