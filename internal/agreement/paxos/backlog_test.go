@@ -39,6 +39,49 @@ func TestACoreFetchesBlocksNoFasterThanItsDiskTakesThem(t *testing.T) {
 	}
 }
 
+// A log writes its records in order, and keeps room for a start to repeat the batches in force.
+func TestACoreOnALowDiskHoldsTheBatchesOfOneMissedBlockAtATime(t *testing.T) {
+	s := withBlocks(t, 1)
+	late := s.cores[2]
+	late.SetDisk(paxos.Disk{Low: true})
+	for number := range uint64(20) {
+		s.submit(0, 100+number)
+		s.talk(0, 1)
+	}
+	var first record.BatchID
+	s.loses = func(to record.Core, m paxos.Message) bool { // The first batch comes last.
+		batch, ok := m.(paxos.Batch)
+		if ok && to == 2 && first.Seq == 0 {
+			first = batch.ID
+		}
+		return ok && batch.ID == first
+	}
+	late.stored = nil
+	had := len(late.decided)
+	s.talk(s.all()...)
+	s.expect(2, s.cores[0].decided[:had]...)
+	s.loses = nil
+	s.talk(s.all()...)
+	s.expect(2, s.cores[0].decided...)
+	inForce, most := 0, 0
+	for _, r := range late.stored {
+		switch r := r.(type) {
+		case record.Batch:
+			inForce++
+		case record.Release:
+			inForce -= len(r.IDs)
+		}
+		most = max(most, inForce)
+	}
+	if most != 1 {
+		t.Errorf("its log had %d batches in force, and each block has one", most)
+	}
+	s.submit(0, 200)
+	if s.talk(0, 2); !slices.Contains(s.cores[0].decided, 200) {
+		t.Error("its vote does not count")
+	}
+}
+
 func TestACoreThatReturnsVotesBeforeItsBacklogHasCome(t *testing.T) {
 	s := withBlocks(t, 1)
 	s.submit(0, 7)

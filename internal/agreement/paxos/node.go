@@ -281,11 +281,16 @@ func (n *Node) agree() {
 	n.openEpoch()
 	n.installBase()
 	n.installBlocks()
-	n.vote()
+	// A low disk needs room for its batches in force twice over. Votes would put those of all
+	// decided slots in force at once, ahead of the blocks that release them.
+	blocksFirst := n.me.Disk.Low
+	if !blocksFirst {
+		n.vote()
+	}
 	installed := n.me.Applied
 	generation := n.members.applied.Generation
-	if n.apply(); n.members.applied.Generation != generation {
-		n.vote() // for the slots that waited behind the change
+	if n.apply(); blocksFirst || n.members.applied.Generation != generation {
+		n.vote() // also for the slots that waited behind a change
 	}
 	n.takeStock()
 	n.recover()

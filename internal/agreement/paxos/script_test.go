@@ -66,6 +66,8 @@ type member struct {
 	clockOffset time.Duration
 	blocks      []stream.Header
 	cuts        []stream.Block
+	// stored has all that it gave to its log.
+	stored []record.Record
 }
 
 // script steps a cluster by hand. Every message goes through the wire format.
@@ -129,6 +131,7 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 	for _, cut := range effects.Blocks {
 		m.blocks, m.cuts = append(m.blocks, cut.Header), append(m.cuts, cut.Block())
 	}
+	m.stored = append(m.stored, effects.Records...)
 	if m.unsynced += len(effects.Records); !m.hangs {
 		m.Synced(s.now, m.unsynced)
 		m.unsynced = 0
