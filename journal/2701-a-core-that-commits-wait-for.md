@@ -22,7 +22,7 @@ and the others name it. No late core is level. `voting` still means a sure disk,
 1. Its first window was 16 MiB. On a thin link that dropped the statuses too, so parents timed out, and each new one sent as much
    again. It is now 250 ms of the stream that the link has carried, and 256 KiB at least.
 2. Its cursor aimed for a shorter queue than gossip's live stream does. While commits wait, it aims for 30 ms.
-3. All history had no limit while commits waited, the receivers' too. Now only blocks for cores have none, and the rest gets 1 MiB/s a core.
+3. All history had no limit while commits waited, the receivers' too. Now only blocks for cores have none, and the rest gets 1 MiB/s a core. [That was undone](2921-history-was-held-back-on-every-line.md).
 
 | each on top of the last | simulated: 4 s of backlog, a link of 1.2 streams, 5 seeds | real: 100 MB, 100 Mbit/s, four receivers that return too, one run |
 | --- | --- | --- |

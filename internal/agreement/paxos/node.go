@@ -60,8 +60,6 @@ type Send struct {
 type Serve struct {
 	To record.Core
 	FetchBlocks
-	// Urgent says that commits wait for cores to catch up, so Effects.HistoryRate does not apply.
-	Urgent bool
 }
 
 // Nomination is a core that was asked to lead, and why.
@@ -223,7 +221,7 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 	case Slots:
 		n.learn(m.Values...)
 	case FetchBlocks:
-		n.out.Serves = append(n.out.Serves, Serve{To: from, FetchBlocks: m, Urgent: n.view.Missed() != 0})
+		n.out.Serves = append(n.out.Serves, Serve{To: from, FetchBlocks: m})
 	case AskAccepted:
 		n.answerRead(from, m)
 	case Accepted:

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/rigs/dispatch"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -142,10 +143,28 @@ func TestNothingHoldsBackTheBacklogOfACoreThatCommitsWaitFor(t *testing.T) {
 		c.submit(client, 400, 50_000)
 		time.Sleep(stream.Promise / 2)
 		c.stop(1)
+		c.stop(0) // It would else send slots from its memory, which no limit holds back.
+		c.start(0)
 		c.start(2)
 		began := time.Now()
-		if c.submit(client, 1, 1); time.Since(began) > stream.Promise {
+		if c.submit(c.dial(), 1, 1); time.Since(began) > stream.Promise {
 			t.Errorf("on a wide link, 20 MB held up a commit for %v", time.Since(began))
+		}
+	})
+}
+
+func TestACoreThatCommitsWaitForHoldsBackNoSnapshotOnAnotherLine(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		state := dispatch.Noise(1, 10_000_000)
+		c := withBacklog(t, 40, func(c *cluster) { c.publish(c.dial(), 1, state) })
+		c.stop(1)
+		time.Sleep(stream.Promise)
+		began := time.Now()
+		if c.wantSnapshot(c.addresses[0], 1, state); time.Since(began) > stream.Promise {
+			t.Errorf("on a wide link, 10 MB took %v", time.Since(began))
+		}
+		if c.cores[2].Status().GetLastIndex() == c.cores[0].Status().GetLastIndex() {
+			t.Error("the core had caught up before")
 		}
 	})
 }

@@ -32,7 +32,7 @@ type history struct {
 	// now is the machine's clock.
 	now func() time.Duration
 	// requests holds each core's latest.
-	requests [record.MaxCores]atomic.Pointer[paxos.Serve]
+	requests [record.MaxCores]atomic.Pointer[paxos.FetchBlocks]
 	asked    [record.MaxCores]wake.Signal
 }
 
@@ -45,7 +45,7 @@ func newHistory(log *store.Log, l *links, now func() time.Duration) *history {
 }
 
 func (h *history) serve(s paxos.Serve) {
-	h.requests[s.To].Store(&s)
+	h.requests[s.To].Store(&s.FetchBlocks)
 	h.asked[s.To].Raise()
 }
 
@@ -60,16 +60,15 @@ func (h *history) run(ctx context.Context) {
 // feed serves one core's cursor.
 func (h *history) feed(ctx context.Context, to record.Core) {
 	var feed paxos.Feed
-	var latest paxos.Serve
 	var askedAt time.Time
 	for ctx.Err() == nil {
 		if request := h.requests[to].Swap(nil); request != nil {
-			feed.Move(request.FetchBlocks)
-			latest, askedAt = *request, time.Now()
+			feed.Move(*request)
+			askedAt = time.Now()
 		}
 		var again <-chan time.Time
 		if feed.Open() && time.Since(askedAt) < feedPatience {
-			sent, err := h.sendNext(ctx, &feed, latest)
+			sent, err := h.sendNext(ctx, &feed, to)
 			if sent {
 				continue
 			}
@@ -85,18 +84,15 @@ func (h *history) feed(ctx context.Context, to record.Core) {
 	}
 }
 
-func (h *history) sendNext(ctx context.Context, feed *paxos.Feed, request paxos.Serve) (sent bool, err error) {
-	if queued, open := h.links.peers[request.To].backlog(); !open || queued >= feedQueueBytes {
+func (h *history) sendNext(ctx context.Context, feed *paxos.Feed, to record.Core) (sent bool, err error) {
+	if queued, open := h.links.peers[to].backlog(); !open || queued >= feedQueueBytes {
 		return false, nil
 	}
 	message, err := feed.Next(h, h.now())
-	if message == nil {
-		return false, err
-	}
-	h.links.send(paxos.Send{To: paxos.Only(request.To), Message: message})
-	if !request.Urgent {
+	if message != nil {
+		h.links.send(paxos.Send{To: paxos.Only(to), Message: message})
 		payload, _ := paxos.Payload(message)
 		h.pacer.Wait(ctx.Done(), len(payload)) // afterwards, since a wait after its stamp would pass for a queue
 	}
-	return true, err
+	return message != nil, err
 }

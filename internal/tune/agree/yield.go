@@ -8,8 +8,7 @@ package agree
 // Action: the rate of history is cut while that delay is well above its usual, and otherwise
 // grows, the faster the longer ago the last cut was.
 // Bound: half the stream's rate at least, or enough for a late core to gain. There is no limit
-// while this core sends no batches, or too few cores are sure. While commits wait for late cores, blocks for
-// cores have no limit, and all else has the least.
+// while this core sends no batches, or commits wait for the late cores.
 // It settles because growth is slowest near the rate that last made a queue. A delay that
 // history does not cause becomes the usual one while history is at its least, and so ends the cuts.
 
@@ -95,9 +94,6 @@ func (y *yield) plan(v *paxos.View, w *ways, streamRate float64) float64 {
 			y.usual.Add(y.delay)
 			y.sampleAt = v.Now + delayMemory
 		}
-	}
-	if v.Missed() != 0 {
-		return leastHistoryRate
 	}
 	onTime := w.voters.Where(func(c record.Core) bool { return !v.Peers[c].Opinion.Late })
 	if v.Now-y.reportedAt > outage || onTime.Len() < v.Majority() {

@@ -67,22 +67,12 @@ func TestHistoryHasNoLimitWhereNoCommitCanSuffer(t *testing.T) {
 	idle, stuck := newScene(3, 3, 1), newScene(3, 3, 1)
 	stuck.view.Peers[4].Opinion.Delay[3] = ms
 	for c := range (east | west).All() {
-		stuck.view.Peers[c].Sure = false
+		stuck.view.Peers[c].Opinion.Late = true
 	}
-	for name, s := range map[string]*scene{"with no batches": idle, "with most cores recovering": stuck} {
+	for name, s := range map[string]*scene{"with no batches": idle, "with most cores late": stuck} {
 		if s.run(time.Second, nil); s.plan.HistoryRate != 0 {
 			t.Errorf("%s, the limit is %.0f", name, s.plan.HistoryRate)
 		}
-	}
-}
-
-func TestHistoryHasItsLeastRateWhileCommitsWaitForLateCores(t *testing.T) {
-	s := newScene(3, 3, 1)
-	for c := range (east | west).All() {
-		s.view.Peers[c].Opinion.Late = true
-	}
-	if s.run(time.Second, nil); s.plan.HistoryRate != 1<<20 {
-		t.Errorf("the limit is %.0f", s.plan.HistoryRate)
 	}
 }
 
