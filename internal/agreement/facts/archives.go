@@ -62,6 +62,8 @@ type RegisterArchive struct {
 	Name     string `json:"name"`
 	ID       string `json:"id"`
 	Location string `json:"location"`
+	// Replaces is the id from which it takes the name, since format 6.
+	Replaces string `json:"replaces,omitempty"`
 }
 
 // Kind implements Motion.
@@ -73,6 +75,9 @@ func (r RegisterArchive) apply(s *State, block stream.Header) Verdict {
 	switch {
 	case known && name != r.Name:
 		return refuse(NameTaken, "this archive is already registered, as %s", name)
+	case taken && !known && r.Replaces == archive.ID && block.Format >= stream.Format6:
+		archive = Archive{ID: r.ID, Since: block.Number}
+		s.forgetExpiry()
 	case taken && !known:
 		return refuse(NameTaken, "another archive is registered as %s, at %s; choose another name, "+
 			"or run 'tidewater archives release %[1]s'", r.Name, archive.Location)

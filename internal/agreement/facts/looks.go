@@ -48,6 +48,8 @@ type Question struct{ AskedIn, Expiring, LastIndex uint64 }
 func (s State) QuestionFor(a Archive) Question {
 	q := Question{AskedIn: s.Inquiry.AskedIn, Expiring: min(s.expiring(), lastBefore(a.NextIndex))}
 	switch {
+	case !s.asks(a):
+		return Question{}
 	case q.AskedIn > a.Look.AskedIn:
 		q.LastIndex = max(q.Expiring, s.Inquiry.Trimming)
 	case q.Expiring > max(a.Look.Expiring, s.DeletedBefore()):
@@ -73,7 +75,7 @@ func (s State) needsLooks(format stream.Format) bool {
 func (s State) expirable(format stream.Format) uint64 {
 	before, _ := s.Archives.Floor()
 	if s.needsLooks(format) {
-		for _, a := range s.Archives {
+		for _, a := range s.AskedArchives() {
 			before = min(before, a.Look.Expiring)
 		}
 	}
@@ -117,7 +119,7 @@ func (a Archives) HaveAnswered(askedIn uint64) bool {
 
 // checkLooks refuses a trim, unless each archive was found to have its commands after a block.
 func (s State) checkLooks(before, askedIn uint64) Verdict {
-	for _, name := range s.Archives.Names() {
+	for _, name := range s.AskedArchives().Names() {
 		switch a := s.Archives[name]; {
 		case askedIn == 0 || a.Look.AskedIn < askedIn:
 			return refuse(Unseen, UnseenText+" in time that the archive %s still has those commands; "+

@@ -69,12 +69,15 @@ func (s State) OpenExpiry() (_ Expire, open bool) {
 	return e, e.Before > s.DeletedBefore()
 }
 
-// CanAnswer reports whether no archive's last report came from a writer of v0.4.0, which hears no question.
-func (a Archives) CanAnswer() bool {
-	for _, archive := range a {
-		if archive.NextIndex > 0 && archive.ReadsFormat < stream.Format6 {
-			return false
-		}
-	}
-	return true
+// asks reports whether deletions wait for a look at an archive. A writer of v0.4.0 hears no question. So in format 5, if
+// the last report came from one, that report must do for its archive, and for no other.
+func (s State) asks(a Archive) bool {
+	return !s.TakesRemarks() || a.NextIndex == 0 || a.ReadsFormat >= stream.Format6
+}
+
+// AskedArchives returns those at which deletions wait for a look.
+func (s State) AskedArchives() Archives {
+	asked := maps.Clone(s.Archives)
+	maps.DeleteFunc(asked, func(_ string, a Archive) bool { return !s.asks(a) })
+	return asked
 }

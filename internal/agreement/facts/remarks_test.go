@@ -15,7 +15,7 @@ func TestACoreThatForgetsRemarksStoresAndJudgesAsTheOthersDo(t *testing.T) {
 		}
 	}
 	both(RegisterArchive{Name: "main", ID: "A"})
-	both(ReportArchive{ID: "A", NextIndex: 60})
+	both(ReportArchive{ID: "A", NextIndex: 60, ReadsFormat: stream.Format6})
 	for _, r := range []Remark{
 		{Expire: &Expire{Before: 50}},
 		{Inquire: &Inquire{Before: 50}},

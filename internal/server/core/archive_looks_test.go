@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -207,6 +209,8 @@ func TestTwoOperatorsShareAnArchiveOnceEachHasRegisteredIt(t *testing.T) {
 	})
 }
 
+const cloneIssue = "A clone of an archive passes for the original on a machine that has written it"
+
 func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 	var failure error
 	virtual.Test(t, func(t *testing.T) {
@@ -214,5 +218,174 @@ func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("archiver", "", c.cloneBehindRetention("")) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, "A clone of an archive's whole machine passes for the original", failure)
+	knownbug.Always(t, cloneIssue, failure)
+}
+
+func TestAnArchiveOfTheLastReleaseEndsNoLooksAtAnother(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCoreIn(t, stream.Format5), new(archivetest.Store)
+		c.submitApart(c.dial(), 6)
+		c.archiveOnce(objects)
+		c.must(c.cores[0].Decide(c.ctx, facts.RegisterArchive{Name: "old", ID: "OLD"}))
+		c.must(c.cores[0].Decide(c.ctx, facts.ReportArchive{ID: "OLD", NextIndex: 6, ReadsFormat: stream.Format5, Branch: c.lastBranch()}))
+		whole := objects.Objects()
+		objects.SetObjects(nil)
+		if c.trim(3, true) == nil {
+			t.Error("the cores have trimmed what the new writer's archive no longer has")
+		}
+		c.outliveRetention()
+		c.must(c.wrongExpiry())
+
+		objects.SetObjects(whole) // Nothing waits for the old writer, and its report still holds the rest back.
+		c.must(c.trimBeside(objects, 3))
+		c.archiveOnce(objects)
+		c.awaitOldest(0, 5)
+		time.Sleep(5 * time.Second)
+		c.check(0, 5)
+	})
+}
+
+// hung is a store that answers nothing until a channel is closed.
+func hung(until <-chan struct{}) *archivetest.Store {
+	store := new(archivetest.Store)
+	store.Before(func(string, string) error { <-until; return errors.New("no answer") })
+	return store
+}
+
+func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
+		c.submitApart(c.dial(), 6)
+		c.archiveOnce(near)
+		c.archiveFar(far)
+		c.outliveRetention()
+		woken := make(chan struct{})
+		wake := sync.OnceFunc(func() { close(woken) })
+		defer wake()
+		waking := time.AfterFunc(facts.LookLife/2, wake) // on the virtual clock
+		c.archiveFarBeside(far, hung(woken))
+		if !waking.Stop() {
+			t.Error("the writer has waited for the other store")
+		}
+		c.must(c.wrongExpiry())
+
+		near.Before(func(string, string) error { time.Sleep(time.Second); return nil }) // A slow one still counts.
+		c.archiveFarBeside(far, near)
+		c.awaitOldest(0, 6)
+	})
+}
+
+// registerUpToTheLimit returns the store of main, beside which no more archives can be registered.
+func (c *cluster) registerUpToTheLimit() *archivetest.Store {
+	objects := new(archivetest.Store)
+	c.submitApart(c.dial(), 2)
+	c.archiveOnce(objects)
+	for i := 1; i < facts.MaxArchives; i++ {
+		c.must(c.cores[0].Decide(c.ctx, facts.RegisterArchive{Name: fmt.Sprint("other-", i), ID: fmt.Sprint("OTHER", i)}))
+	}
+	return objects
+}
+
+func TestAnArchiveMovesWhileNoMoreCanBeRegistered(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCoreIn(t, stream.Format6)
+		objects := c.registerUpToTheLimit()
+		c.must(c.archiveAs("other", "main", objects))
+		moved := copyOf(objects)
+		c.archiveOnce(moved)
+		c.must(c.remoteAs(identity.Operator).CheckReach(c.ctx, moved))
+		if err := c.archiveAs("other", "main", objects); err == nil || !strings.Contains(err.Error(), "has moved on") {
+			t.Errorf("the writer that was left behind: %v", err)
+		}
+	})
+}
+
+func TestNewCredentialsRegisterOneOfEightArchivesBeforeFinalize(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c := newCoreIn(t, stream.Format5)
+		objects := c.registerUpToTheLimit()
+		failure = c.archiveAs("other", "main", objects)
+		if failure != nil && !strings.Contains(failure.Error(), "first release another") {
+			t.Error(failure)
+		}
+		c.must(c.archiveAs("archiver", "", objects))
+	})
+	knownbug.Always(t, "Until `finalize`, none of eight archives can move or change its writer", failure)
+}
+
+func TestATrimLooksAtAFolderThatAnotherMachineWrites(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		c.submitApart(c.dial(), 6)
+		c.archiveOnce(objects)
+		shared := clone{objects, objects, "another machine"}
+		failure = c.trimBeside(shared, 3)
+		if failure != nil && !strings.Contains(failure.Error(), "--register") {
+			t.Error(failure)
+		}
+		c.must(c.archiveAs("archiver", "main", shared))
+		c.must(c.trimBeside(shared, 4))
+	})
+	knownbug.Always(t, "`trim` refuses an archive that only other machines have written", failure)
+}
+
+func TestARetentionGoesOnThoughTwoWritersRunApartAndReadOnlyTheirOwnStores(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
+		c.confirmOnlyOneOf(near, far)
+		c.archiveFar(far)
+		time.Sleep(5 * time.Second)
+		if c.cores[0].Status().GetOldestIndex() < 6 {
+			failure = errors.New("the cores keep what both archives have")
+		}
+		c.archiveFarBeside(far, near)
+		c.awaitOldest(0, 6)
+	})
+	knownbug.Always(t, "Two archives with only single runs can stop the retention", failure)
+}
+
+func TestACloneBetweenTwoMachinesOfOneArchiveReleasesNoCommands(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(original)
+		c.must(c.archiveAs("other", "main", clone{original, original, "another machine"}))
+		c.submitApart(c.dial(), 6)
+		c.outliveRetention()
+		_ = c.archiveAs("other", "", clone{copyOf(original), original, "another machine"}) // It may refuse.
+		failure = c.wrongExpiry()
+	})
+	knownbug.Always(t, cloneIssue, failure)
+}
+
+func TestAFollowerHasAQuietArchiveSignedAnewAfterARevocation(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute))) // A run without commands ends with a minute.
+		c := newCluster(t, 3)
+		objects := c.startArchiving()
+		time.Sleep(5 * time.Second)
+		stolen := identity.EffectiveAt(time.Now())
+		time.Sleep(5 * time.Second)
+		c.submitApart(c.dial(), 2)
+		time.Sleep(10 * time.Second)
+		before := copyOf(objects)
+		revocation, err := c.authority.Revoke("core-1", stolen)
+		c.must(err)
+		operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
+		_, err = operator.Credentials.AddRevocations(revocation)
+		c.must(errors.Join(err, operator.Revoke(c.ctx, c.addresses[1:], revocation)[0].Err))
+		c.stop(0)
+		time.Sleep(15 * time.Second)
+		if _, err := archive.OpenHistory(c.ctx, before, 0, operator.Credentials); err == nil {
+			t.Error("the revoked core had not signed the archive's end")
+		}
+		_, err = archive.OpenHistory(c.ctx, objects, 0, operator.Credentials)
+		c.must(err)
+		c.submit(c.dial(), 2, 10)
+		time.Sleep(10 * time.Second)
+		c.checkArchive(objects, 1)
+	})
 }

@@ -22,10 +22,11 @@ import (
 // bed is a log, a store to archive it in, and the cluster's Registry.
 type bed struct {
 	*testing.T
-	cluster *identitytest.Cluster
-	core    *identity.Credentials
-	log     *archivetest.Log
-	store   *archivetest.Store
+	cluster  *identitytest.Cluster
+	core     *identity.Credentials
+	operator *identity.Credentials
+	log      *archivetest.Log
+	store    *archivetest.Store
 
 	mu      sync.Mutex
 	reach   stream.Header
@@ -34,7 +35,10 @@ type bed struct {
 
 func newBed(t *testing.T) *bed {
 	cluster := identitytest.New(t, 3)
-	return &bed{T: t, cluster: cluster, core: cluster.Core(0), log: archivetest.NewLog(), store: new(archivetest.Store)}
+	return &bed{
+		T: t, cluster: cluster, core: cluster.Core(0), operator: cluster.Credentials(identity.Operator, "writer"),
+		log: archivetest.NewLog(), store: new(archivetest.Store),
+	}
 }
 
 // newFullBed has a log with something of every kind.
@@ -77,7 +81,7 @@ func (b *bed) Confirm(context.Context, facts.Question, archive.Finding) error {
 	return errors.New("nothing was asked")
 }
 
-func (*bed) Caller() string { return "writer" }
+func (b *bed) Caller() *identity.Credentials { return b.operator }
 
 func (*bed) ConfirmOthers(context.Context, string) error { return nil }
 

@@ -31,9 +31,27 @@ func Look(ctx context.Context, store Store, id string, source Source, lastIndex 
 func CheckPlace(ctx context.Context, store Store, id string) error {
 	place, err := (&Writer{Store: store}).placeOf(ctx, id)
 	if err == nil && place.Marking != MarkedHere {
-		err = fmt.Errorf("%s may be a copy of the archive: no writer has registered it from here", store)
+		err = fmt.Errorf("%s may be a copy of the archive: no writer has registered it from here. If it is the "+
+			"archive itself, run 'tidewater archive' here once with --register", store)
 	}
 	return err
+}
+
+// Probe fails unless a store answers one request in time. That may outlast the call, as it does on a mount that hangs.
+func Probe(ctx context.Context, store Store, patience time.Duration) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("%s gave no answer in %v", store, patience))
+	defer cancel()
+	answered := make(chan error, 1)
+	go func() {
+		_, err := has(ctx, store, idName)
+		answered <- err
+	}()
+	select {
+	case err := <-answered:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // answer looks at the store, if the cluster waits for that.

@@ -36,6 +36,7 @@ type session struct {
 	extras    map[string]time.Time // when each snapshot or list of revocations was found to be stored
 	refilled  map[uint64]bool      // the last blocks of the runs that it has copied again
 	unmended  bool                 // whether the survey has failed to copy what the source may have
+	trusted   []byte               // the revocations by which the archive's end was last judged
 	sighted   []stream.Snapshot
 	copied    []stream.Snapshot             // the replaced ones of which the Registry was last told
 	missed    map[stream.Snapshot]time.Time // when no core had a replaced one

@@ -45,6 +45,33 @@ func (h *History) Trust(ctx context.Context, credentials *identity.Credentials) 
 	return nil
 }
 
+// renewTrust stores one more block at once, if a revocation has left the archive's end without a good signer. In a quiet
+// stream, a follower's next run may be idleRunSpan away.
+func (s *session) renewTrust(ctx context.Context, head Head) error {
+	last := s.reach()
+	if s.Registry == nil || last.Number == 0 || bytes.Equal(head.Revocations, s.trusted) {
+		return nil
+	}
+	credentials := s.Registry.Caller()
+	if _, err := credentials.AddRevocations(head.Revocations); err != nil {
+		return err
+	}
+	h, err := s.current(ctx)
+	if err == nil {
+		err = h.Trust(ctx, credentials)
+	}
+	if isA[*RevokedError](err) {
+		if _, err = s.Source.Head(ctx, true); err == nil { // That causes a block.
+			err = s.copyBlocks(ctx, pointOf(last), last, Point{Block: last.Number + 1}, func(stream.Header) {},
+				func(_ Gap, lack *LackError) error { return lack })
+		}
+	}
+	if err == nil {
+		s.trusted = head.Revocations
+	}
+	return err
+}
+
 // checkLastSigners goes back through the runs, until one has a signer that was not revoked at its time.
 func (p part) checkLastSigners(ctx context.Context, credentials *identity.Credentials) (vouched bool, _ error) {
 	for number := p.end.Block; number > p.after.Block; {

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -63,8 +64,8 @@ type Writer struct {
 
 // Registry is a cluster's record of its archives.
 type Registry interface {
-	// Caller returns the name in the writer's credentials.
-	Caller() string
+	// Caller returns the writer's credentials.
+	Caller() *identity.Credentials
 	// Admit is told the id of the archive, or none before one is made, and where that is marked.
 	// It may refuse, or return ErrMoved. It returns the index before which the cluster takes the archive to have all.
 	Admit(ctx context.Context, id string, marking Marking) (claimed uint64, _ error)
@@ -269,7 +270,7 @@ func (s *session) tend(ctx context.Context) error {
 	if err != nil || manifest.folder() != s.epochFolder || head.Last.Contradicts(s.reach()) {
 		return cmp.Or(err, errOtherHistory)
 	}
-	err = s.storeExtras(ctx, head)
+	err = errors.Join(s.storeExtras(ctx, head), s.renewTrust(ctx, head))
 	if s.checkpointIsDue() {
 		err = errors.Join(err, s.storeCheckpoint(ctx, s.reach().Number))
 	}

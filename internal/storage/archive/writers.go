@@ -7,6 +7,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+
+	"tidewater.example/tidewater/internal/network/identity"
 )
 
 const writersFolder = "writers"
@@ -28,7 +30,7 @@ func (w *Writer) missingMarks(ctx context.Context, id string) (missing []string,
 	}
 	marks := []string{hostMark(id, host)}
 	if w.Registry != nil {
-		marks = append(marks, writerMark(id, w.Registry.Caller()))
+		marks = append(marks, writerMark(id, identity.FoldName(w.Registry.Caller().Self().Name)))
 	}
 	for _, mark := range marks {
 		found, err := has(ctx, w.Store, mark)

@@ -18,7 +18,7 @@ type remarking struct {
 }
 
 func mayAskByRemark(state facts.State) bool {
-	return state.TakesRemarks() && len(state.Archives) > 0 && state.Archives.CanAnswer()
+	return state.TakesRemarks() && len(state.AskedArchives()) > 0
 }
 
 // retainsByRemark is false beside a core of v0.4.0, since a writer that calls that one hears no question.

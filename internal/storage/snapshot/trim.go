@@ -68,7 +68,7 @@ func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
 		return err
 	}
 	due := k.now() + lookPatience
-	for !k.state().Archives.HaveAnswered(motion.AskedIn) && k.now() < due {
+	for !k.state().AskedArchives().HaveAnswered(motion.AskedIn) && k.now() < due {
 		if err := k.Tasks.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}

@@ -50,19 +50,27 @@ func (r *Registry) ConfirmOthers(ctx context.Context, id string) error {
 	defer cancel()
 	registered, unseen := r.Cluster.Archives(ctx)
 	own := slices.IndexFunc(registered, func(a *v1.Archive) bool { return a.GetId() == id })
+	failures := make([]error, len(registered))
+	var looking sync.WaitGroup
 	for i, a := range registered {
 		if own < 0 || i == own || a.GetQuestion() == nil {
 			continue
 		}
-		if err := r.confirmOther(ctx, a); err != nil {
-			unseen = errors.Join(unseen, fmt.Errorf("the archive %s, as seen from here: %w", a.GetName(), err))
-		}
+		looking.Go(func() {
+			if err := r.confirmOther(ctx, a); err != nil {
+				failures[i] = fmt.Errorf("the archive %s, as seen from here: %w", a.GetName(), err)
+			}
+		})
 	}
-	return unseen
+	looking.Wait()
+	return errors.Join(unseen, errors.Join(failures...))
 }
 
 func (r *Registry) confirmOther(ctx context.Context, a *v1.Archive) error {
 	store, err := r.Open(a.GetLocation())
+	if err == nil {
+		err = archive.Probe(ctx, store, patience)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ type Registry struct {
 }
 
 // Caller implements archive.Registry.
-func (r *Registry) Caller() string { return identity.FoldName(r.Cluster.credentials.Self().Name) }
+func (r *Registry) Caller() *identity.Credentials { return r.Cluster.credentials }
 
 // Admit implements archive.Registry. It refuses to let another archive, such as a bare mount point or a copy, stand
 // in for a registered one.
@@ -52,7 +53,7 @@ func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking
 	moved := copied || (own != nil && own.GetLocation() != r.Location)
 	switch {
 	case own != nil && (moved || marking == archive.MarkedByOthers):
-		return 0, r.judgeMove(own, moved, len(registered))
+		return 0, r.judgeMove(ctx, own, moved, len(registered))
 	case own == nil && meant != nil && !archive.Succeeds(id, meant.GetId()):
 		return 0, r.refuseStandIn(id, meant)
 	case own == nil && meant != nil && r.Name == "":
@@ -67,7 +68,7 @@ func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking
 }
 
 // judgeMove returns ErrMoved, or a refusal, for a registered archive that has surely moved, or may be a clone.
-func (r *Registry) judgeMove(own *v1.Archive, surely bool, registered int) error {
+func (r *Registry) judgeMove(ctx context.Context, own *v1.Archive, surely bool, registered int) error {
 	switch {
 	case own.GetName() != r.Name && surely:
 		return refuse("this archive was moved or copied from the one that is registered at %s. If it has moved, give "+
@@ -76,11 +77,15 @@ func (r *Registry) judgeMove(own *v1.Archive, surely bool, registered int) error
 		return refuse("the archive %s has had no writer with this machine, server or name, so this may be a clone of it. If it is "+
 			"the archive itself, give --register %[1]s once. If it is a clone, delete its object 'archive' and use another path",
 			own.GetName())
-	case registered >= facts.MaxArchives:
-		return refuse("a move needs room for one more registered archive; first release another")
-	default:
+	case registered < facts.MaxArchives:
 		return archive.ErrMoved
 	}
+	head, err := r.Cluster.Head(ctx, false)
+	if err == nil && head.Last.Format < stream.Format6 {
+		err = refuse("until 'tidewater finalize', a move or a new writer needs room for one more registered archive; " +
+			"first release another")
+	}
+	return cmp.Or(err, archive.ErrMoved)
 }
 
 // find returns the registration of an id, and any other that the writer's name or location points to.
@@ -131,7 +136,8 @@ func (r *Registry) refuseStandIn(id string, a *v1.Archive) error {
 }
 
 // register may first take the name from the archive's earlier id. A second registration keeps the cores from
-// trimming meanwhile. The next writer ends that, if this one is killed.
+// trimming meanwhile. The next writer ends that, if this one is killed. Without room for that, the name changes hands
+// in one motion, which needs format 6.
 func (r *Registry) register(ctx context.Context, id string, registered []*v1.Archive, takeOver bool) error {
 	as := func(name, id string) error {
 		request := &v1.RegisterArchiveRequest{Name: name, Id: id, Location: r.Location}
@@ -146,8 +152,10 @@ func (r *Registry) register(ctx context.Context, id string, registered []*v1.Arc
 		return err
 	}
 	guard := "moving-" + archive.Origin(id)
+	guarded := slices.ContainsFunc(registered, func(a *v1.Archive) bool { return a.GetId() == guard })
 	var err error
-	if takeOver {
+	if takeOver && (guarded || len(registered) < facts.MaxArchives) {
+		guarded = true
 		if err = as(guard, guard); err == nil {
 			err = release(r.Name)
 		}
@@ -155,7 +163,7 @@ func (r *Registry) register(ctx context.Context, id string, registered []*v1.Arc
 	if err == nil {
 		err = as(r.Name, id)
 	}
-	if err == nil && (takeOver || slices.ContainsFunc(registered, func(a *v1.Archive) bool { return a.GetId() == guard })) {
+	if err == nil && guarded {
 		err = release(guard)
 	}
 	return err

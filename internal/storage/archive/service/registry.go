@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -36,6 +37,13 @@ func (s *Service) RegisterArchive(ctx context.Context, r *connect.Request[v1.Reg
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	state, err := s.state(ctx, false)
+	if err != nil {
+		return nil, toConnect(err)
+	}
+	if held := state.Archives[motion.Name].ID; s.core.Log.Last().Format >= stream.Format6 && archive.Succeeds(motion.ID, held) {
+		motion.Replaces = held
 	}
 	return respond(&v1.RegisterArchiveResponse{}, s.decide(ctx, motion))
 }
