@@ -17,6 +17,9 @@ Three ways beside those of entry 2251 were worked through, and none was built.
 | Every format waits for `found` | That ends the first case, and breaks every script that sets a cluster up |
 | The cores wait, and the authority signs their history anew | Readers and receivers order histories by epoch, so it needs a new one. That is a restore from the cores' own folders, which exists |
 
+The guide for going back to v0.3.0 cleared only the cores' folders. It now has the receivers' `history.pem` deleted too. With that step the second upgrade
+passed on real processes. It is no fix: one receiver that keeps the file still stops the cores.
+
 ## `verify` of v0.4.0 after a restore to before `finalize`
 
 Staged with the real release. Its cores, writer, `export` and `restore` all work with the archive. Its `verify` says that it is too old, and that no data is harmed. That is so: it reads
