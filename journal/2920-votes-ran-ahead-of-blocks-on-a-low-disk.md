@@ -15,6 +15,6 @@ Applying a slot has always stored its accept, and a vote has always covered the 
 | This order on every disk | It gains nothing there, and would change the path of every commit |
 
 **Test.** `TestACoreOnALowDiskHoldsTheBatchesOfOneMissedBlockAtATime` holds back the first batch: 20 were in force, and now 1. With a patch that delays that batch
-in a whole core, `TestACoreThatReturnsWithANearlyFullDiskCatchesUp` failed 7 of 20 runs before, and none after.
+in a whole core, `TestACoreThatReturnsWithANearlyFullDiskCatchesUp` failed 7 of 20 runs before, and none of 170 after. Without the patch it passed 1,500 of 1,500.
 
 **Cost.** None was seen. **Not changed:** commands that a core votes for before they are decided still need room twice over, since a start must repeat them. They are 96 MiB at most.
