@@ -108,7 +108,7 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 		if r.dialError != nil {
 			s.WaitingFor += fmt.Sprintf(" (%v)", r.dialError)
 		}
-	case r.epoch.Number == 0 || now-r.heardAt > stream.Promise:
+	case r.epoch.Number == 0 || now-r.heardAt > stream.Promise || r.hasOnlyFirstWord():
 		s.WaitingFor = "waiting for word from a majority of the cores: check their status, and the network between here and there"
 	}
 }

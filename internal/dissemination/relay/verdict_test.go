@@ -137,3 +137,35 @@ type slowDials struct {
 func (n slowDials) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return n.slow.Dial(ctx, addr)
 }
+
+func TestAnOldTickDoesNotMakeANewReceiverReady(t *testing.T) {
+	for _, beside := range []string{"a receiver", "a core"} {
+		virtual.Run(t, "beside "+beside, func(t *testing.T) {
+			f := newFleet(t, 1, 8)
+			f.commit(1, 1)
+			seed := f.Addresses[0]
+			if beside == "a receiver" {
+				seed = f.receiver().Addr()
+			}
+			time.Sleep(stream.Promise)
+			readyWithin := func(r *tidewater.Receiver, patience time.Duration) bool {
+				for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(stream.Promise / 100) {
+					if r.Status().GetWaitingFor() == "" {
+						return true
+					}
+				}
+				return false
+			}
+			f.SetLive(false)
+			time.Sleep(5 * stream.Promise)
+			r := f.receiver(seed)
+			if readyWithin(r, 5*stream.Promise) {
+				t.Error("it is ready with no core in touch")
+			}
+			f.SetLive(true)
+			if !readyWithin(r, 5*stream.Promise) {
+				t.Error("it is not ready once the core is back")
+			}
+		})
+	}
+}
