@@ -248,7 +248,8 @@ func (r *Remote) verify(block *stream.Signed) error {
 
 // advance returns an error unless a block is the next one.
 func (c *remoteCursor) advance(block *stream.Signed, at Position) error {
-	ofEarlierEpoch := at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch
+	history := lineageOf(block)
+	ofEarlierEpoch := at.Index > 1 && history.number() < history.resolve(at.Epoch)
 	if !Continues(block.Header, at.Index) || (ofEarlierEpoch && !c.predates) {
 		return errForged
 	}
