@@ -27,7 +27,7 @@ type entry struct {
 	Void bool `json:"void,omitempty"`
 	// Freed is the lease time since which the name is free.
 	Freed time.Time `json:"freed,omitzero"`
-	// Format6 says that the name was asked for in that format. An expiry cannot go by its command's
+	// Format6 says that the name was asked for or renewed in that format. An expiry cannot go by its command's
 	// format, since replicas that read different keys notice it at different commands.
 	Format6 bool `json:"format6,omitempty"`
 
@@ -102,7 +102,7 @@ func (e *entry) isFreeFor(r request, at time.Time) bool {
 			return false
 		}
 	}
-	return !e.held() && !e.Freed.Add(ahead).After(at)
+	return !e.held() && !e.Freed.Add(ahead).After(at) && !e.awaitedUntil(r.ID).After(at)
 }
 
 // obstacle is what a caller is told who may not take the name.
@@ -113,6 +113,9 @@ func (e *entry) obstacle(id string, command tidewater.Command) Lease {
 	until := e.keptUntil()
 	if turn := e.turnOf(id); !e.held() && turn.After(until) {
 		until = turn
+	}
+	if awaited := e.awaitedUntil(id); awaited.After(until) {
+		until = awaited
 	}
 	return Lease{Name: e.Name, Deadline: until, Expires: command.Time.Add(until.Sub(command.LeaseTime))}
 }

@@ -2,6 +2,7 @@ package lease_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -265,4 +266,33 @@ func TestALateRepeatTakesNoNameAfterALateRelease(t *testing.T) {
 			t.Errorf("the repeat ended with %v", err)
 		}
 	})
+}
+
+// repeatAfterALateRelease returns an error if a lease of format 5 is granted again after its release in format 6.
+func repeatAfterALateRelease(t *testing.T, renewed bool) error {
+	var table lease.Table
+	var index uint64
+	apply := func(ms, format int, data string) error {
+		index++
+		return table.Apply(tidewater.Command{Index: index, Time: at(ms), LeaseTime: at(ms), Format: format, Data: []byte(data)})
+	}
+	err := apply(0, 5, wait("ada"))
+	l, _ := table.Get("a", at(0))
+	if renewed {
+		err = errors.Join(err, apply(1, 6, fmt.Sprintf(`{"lease":"extend","name":"a","token":%d,"ttl_ms":1000}`, l.Token)))
+	}
+	if late := apply(600_000, 6, fmt.Sprintf(`{"lease":"release","name":"a","token":%d}`, l.Token)); err != nil || !errors.Is(late, lease.ErrEnded) {
+		t.Fatal("the lease was not granted, or did not expire:", err, late)
+	}
+	if err := apply(600_001, 6, wait("ada")); !errors.Is(err, lease.ErrEnded) {
+		return fmt.Errorf("the repeat is not ended, and its verdict is %w", cmp.Or(err, errors.New("a grant")))
+	}
+	return nil
+}
+
+func TestALateReleaseEndsTheAttemptOfALeaseOfFormat5(t *testing.T) {
+	if err := repeatAfterALateRelease(t, true); err != nil {
+		t.Error("after a renewal in format 6:", err)
+	}
+	knownbug.Always(t, "A withdrawn attempt to get a lease can succeed much later", repeatAfterALateRelease(t, false))
 }

@@ -48,10 +48,12 @@ func (e *entry) dismiss(at time.Time) bool {
 }
 
 // press gives notice to all who are ahead of a caller, and overdue.
-func (e *entry) press(id string, at time.Time) {
+func (e *entry) press(r request, at time.Time) {
 	for _, w := range e.Line {
-		if w.ID == id {
-			if !e.due(w).After(at) {
+		if w.ID == r.ID {
+			if r.TurnMillis == 0 { // It keeps its place, but waits no longer.
+				w.Again = time.Time{}
+			} else if !e.due(w).After(at) {
 				w.Again = at.Add(notice(w.after))
 			}
 			return
@@ -60,4 +62,17 @@ func (e *entry) press(id string, at time.Time) {
 			w.Until = at.Add(notice(w.after + w.turn))
 		}
 	}
+}
+
+// awaitedUntil returns the lease time until which somebody ahead of a caller, who has asked since the name is free, may still take it.
+func (e *entry) awaitedUntil(id string) (until time.Time) {
+	for _, w := range e.Line {
+		if w.ID == id {
+			break
+		}
+		if last := w.Again.Add(time.Duration(w.TurnMillis) * time.Millisecond); !w.Again.IsZero() && last.After(until) {
+			until = last
+		}
+	}
+	return until
 }

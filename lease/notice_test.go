@@ -141,3 +141,39 @@ func TestOtherCommandsAndSnapshotsChangeNoVerdict(t *testing.T) {
 		t.Errorf("no table had %v", unseen)
 	}
 }
+
+func TestNoShortWaitOvertakesAWaiterWhoSitsOutANotice(t *testing.T) {
+	for _, patience := range []time.Duration{0, 500 * time.Millisecond, 1200 * time.Millisecond} {
+		simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+			s.queueDeadWaiter(1)
+			s.queueDeadWaiter(2)
+			time.Sleep(time.Hour)
+			var early sync.WaitGroup
+			defer early.Wait()
+			early.Go(func() {
+				if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "early", TTL: time.Hour, Patience: time.Minute}); err != nil {
+					t.Errorf("before one with a patience of %v: %v", patience, err)
+				}
+			})
+			time.Sleep(300 * time.Millisecond)
+			if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "late", TTL: time.Hour, Patience: patience}); err == nil {
+				t.Errorf("one with a patience of %v came first", patience)
+			}
+		})
+	}
+}
+
+func TestShortWaitsThatRunOutKeepNoNameFromEachOther(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+		s.queueDeadWaiter(1)
+		s.queueDeadWaiter(2)
+		time.Sleep(time.Hour)
+		s.queueDeadWaiter(3) // It seems alive for a while.
+		for run := range 10 {
+			if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "job", TTL: time.Hour, ID: fmt.Sprint("job", run), Patience: time.Second / 2}); err == nil {
+				return
+			}
+		}
+		t.Error("no job got the name, which nobody else wants")
+	})
+}

@@ -179,7 +179,6 @@ func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
 	default:
 		e.serve(r.ID)
 	}
-	e.Format6 = hasFormat6(command)
 	if !e.held() {
 		e.Holder, e.ID, e.Freed, e.Token = r.Holder, r.ID, time.Time{}, command.Index
 		if !command.LeaseTime.IsZero() {
@@ -201,7 +200,7 @@ func (t *Table) queueUp(r request, e *entry, command tidewater.Command) bool {
 		e.join(waiter{ID: r.ID, TurnMillis: r.TurnMillis})
 	}
 	if pressing {
-		e.press(r.ID, at)
+		e.press(r, at)
 	}
 	if e.isFreeFor(r, at) {
 		return true
@@ -213,6 +212,7 @@ func (t *Table) queueUp(r request, e *entry, command tidewater.Command) bool {
 }
 
 func (t *Table) prolong(e *entry, r request, command tidewater.Command) {
+	e.Format6 = hasFormat6(command)
 	r.setEnd(&e.Lease, command.Time, command.LeaseTime)
 	t.settle(e)
 	t.note(change{index: command.Index, name: r.Name, lease: e.Lease})
