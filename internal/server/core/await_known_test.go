@@ -57,3 +57,16 @@ func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
 		knownbug.Always(t, "`await` counts a worker twice if it asks for a page again on a new connection", c.wrongNo(client, 1))
 	})
 }
+
+func TestAwaitCountsAWorkerThatGoesOnAfterHalfAPageOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.submit(client, 2, 10)
+		time.Sleep(enrolment)
+		for next := range uint64(3) {
+			c.readAs(7, depot, next+1) // It takes one command of each page.
+		}
+		knownbug.Always(t, "`await` counts a worker twice if it asks for a page again on a new connection", c.wrongNo(client, 2))
+	})
+}

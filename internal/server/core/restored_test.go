@@ -87,3 +87,21 @@ func (c *cluster) register() uint64 {
 	time.Sleep(time.Second)
 	return client.ID()
 }
+
+func TestClientIDsRiseAcrossARollbackToBeforeARestore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.register()
+		backup, folder := c.backUp(), c.disks[0].Snapshot(dataDir)
+		c.stop(0)
+		c.restore(backup, 0)
+		last := c.register()
+		c.blackout(folder)
+		maps.DeleteFunc(c.committed, func(index uint64, _ string) bool { return index > 1 })
+		var failure error
+		if id := c.register(); id <= last {
+			failure = fmt.Errorf("the id %d follows %d, which may now be handed out again", id, last)
+		}
+		knownbug.Always(t, "A restored history's client ids can be handed out again", failure)
+	})
+}
