@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -147,11 +149,35 @@ func (c *formatCommand) Run() error {
 	if err := draftSigned(c.Authority, id.Cluster, c.DataDir, format, nil); err != nil {
 		return err
 	}
+	outranked := c.Authority == "" && c.hasLaterHistory(id.Cluster)
+	if outranked {
+		if err := store.WithholdFirstManifest(c.DataDir); err != nil {
+			return fmt.Errorf("%w; empty the folder, and format it again", err)
+		}
+	}
 	fmt.Printf("made the log of %s in %s\n", credentials.Self().Name, c.DataDir)
-	if c.Authority == "" && credentials.FirstManifest().Rank == 0 {
+	if outranked {
+		fmt.Println("unsigned  the cluster has had a history. If only this disk was lost, empty the folder again, and start the core on that")
+	}
+	if outranked || c.Authority == "" && credentials.FirstManifest().Rank == 0 {
 		fmt.Println(foundNext)
 	}
 	return nil
+}
+
+// hasLaterHistory reports whether an authority with which "restore" would sign by itself has signed for any.
+func (c *formatCommand) hasLaterHistory(cluster string) bool {
+	return slices.ContainsFunc([]string{os.Getenv("TIDEWATER_AUTHORITY"), admin.FolderOf(c.Credentials)}, func(dir string) bool {
+		if dir == "" {
+			return false
+		}
+		folder, err := openAuthorityOf(dir, cluster)
+		if err != nil { // Nobody has asked for it, and a core's user may have no access.
+			return false
+		}
+		last, err := folder.LastManifest()
+		return err != nil || last.Rank > record.FirstRank
+	})
 }
 
 type verifyCommand struct {

@@ -155,18 +155,6 @@ func TestFormattingAgainBeginsAnotherHistory(t *testing.T) {
 	s.expectUndone(undone, s.Nodes[3:])
 }
 
-func TestFoundFailsBesideAFormatThatARestoreOutranks(t *testing.T) {
-	s := newSite(t)
-	s.kill(3) // It would tell of the restore.
-	s.restore(0, 1, 2)
-	succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
-	s.redo([]int{0, 1, 2}, "format")
-	s.submit("doomed")
-	fails(t, "format --authority", "", "found", "--dir", s.Dir)
-	s.redo([]int{0, 1, 2}, "format", "--authority", s.Dir)
-	succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
-}
-
 func TestOneCoreCannotBeginAHistory(t *testing.T) {
 	for _, mistake := range []string{"restore", "format"} {
 		t.Run(mistake, func(t *testing.T) {

@@ -251,10 +251,15 @@ func (f *founder) checkAnyServes() error {
 }
 
 func (f *founder) checkNotOutranked(history record.History) error {
-	var outranked bool
-	err := f.folder.updatePast(func(past *record.Past) { outranked = past.Outranks(history) })
+	last, err := f.folder.LastManifest()
+	if err != nil {
+		return err
+	}
+	// Nobody tells the authority of the founding of what it has signed into folders. Only a restore of this very epoch may have been given up.
+	outranked := history.Manifest.Rank == record.FirstRank && last.Rank > record.FirstRank && last.Origin.Parent != history.Epoch.Number
+	err = f.folder.updatePast(func(past *record.Past) { outranked = outranked || past.Outranks(history) })
 	if outranked {
-		return errors.New("a restore has replaced the history that these cores serve, and they stop for good once any node tells them. " +
+		return errors.New("the authority has signed for a history that outranks the one that these cores serve, and they stop for good once any node tells of its founding. " +
 			"To keep their commands, restore every core from one of them. To start over, use 'tidewater format --authority'")
 	}
 	return err

@@ -30,6 +30,15 @@ func FolderOf(credentialsFile string) string {
 	return f.dir
 }
 
+// LastManifest returns the last that SignNext has signed, or the zero one.
+func (f *Folder) LastManifest() (record.Manifest, error) {
+	pem, err := bounded.ReadFile(filepath.Join(f.dir, manifestFile), bounded.Text)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return f.HighestManifest(pem), err
+}
+
 // SignNext signs a manifest with a rank above its own, which is the highest that the caller has seen, and above all
 // that the folder recalls. After a disaster the folder may be an old copy, and no node may be there to tell a rank.
 // So ranks also keep up with the seconds of the clock. A wrong clock alone never spoils their order.
@@ -39,12 +48,11 @@ func (f *Folder) SignNext(m record.Manifest) (record.Manifest, error) {
 		return m, err
 	}
 	defer func() { _ = lock.Close() }() // which the end of the process does too
-	path := filepath.Join(f.dir, manifestFile)
-	last, err := bounded.ReadFile(path, bounded.Text)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	last, err := f.LastManifest()
+	if err != nil {
 		return m, err
 	}
-	m.Rank = max(m.Rank, f.HighestManifest(last).Rank, record.FirstRank, uint64(max(time.Now().Unix(), 0))) + 1
+	m.Rank = max(m.Rank, last.Rank, record.FirstRank, uint64(max(time.Now().Unix(), 0))) + 1
 	m, err = f.SignManifest(m)
 	if err != nil {
 		return m, err
@@ -54,7 +62,7 @@ func (f *Folder) SignNext(m record.Manifest) (record.Manifest, error) {
 			return m, err
 		}
 	}
-	return m, vfs.WriteFile(path, identity.ManifestPEM(m))
+	return m, vfs.WriteFile(filepath.Join(f.dir, manifestFile), identity.ManifestPEM(m))
 }
 
 // foundAt returns where Found last signed for cores. A backup from before then may have them elsewhere.

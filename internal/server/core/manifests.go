@@ -15,6 +15,8 @@ import (
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // historyService serves HistoryService.
@@ -28,6 +30,18 @@ func (c *Core) mountHistory() {
 	c.node.OnRevocation(func() { c.tellHistory(c.log.Charter()) }) // That of the last signer voids its word.
 	c.hearHistory()
 	c.tellHistory(c.log.Charter())
+}
+
+// takeFirstManifest lets a format be founded without a call of the authority, unless that was known to have signed a later history.
+func (c *Core) takeFirstManifest(disk vfs.FS) error {
+	if c.log.Charter().Stage != record.Drafted {
+		return nil
+	}
+	withheld, err := store.FirstManifestWithheld(disk, c.config.DataDir)
+	if err == nil && !withheld {
+		c.machine.Authorize(c.config.Node.Credentials.FirstManifest())
+	}
+	return err
 }
 
 // hearHistory runs on the goroutine of the connection that brought the news, so it comes before all that follows there.

@@ -1,0 +1,121 @@
+package main
+
+// A plain format has the first manifest, which any restore outranks.
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+)
+
+// restoreSigned repeats a restore until it has signed, since on a busy machine it may lack the time to find all cores stopped.
+func (s *site) restoreSigned(n devcluster.Node, from, to string) {
+	for out := ""; !strings.Contains(out, "signed    by the authority"); {
+		if s.ctx.Err() != nil {
+			s.t.Fatalf("all cores are stopped, and restore says %s", out)
+		}
+		equal(s.t, "the error of emptying a folder", os.RemoveAll(to), nil)
+		out = succeeds(s.t, "", "restore", "--from", from, "--data-dir", to, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
+	}
+}
+
+// restoreBySelf restores all cores, and returns once they commit. Nobody runs "found".
+func (s *site) restoreBySelf() {
+	for i := range 3 {
+		s.kill(i)
+	}
+	for i, n := range s.Nodes[:3] {
+		s.restoreSigned(n, s.backup, n.DataDir)
+		s.launch(s.t, i)
+	}
+	s.submit("restored")
+}
+
+// formatElsewhere formats all cores with copies of their credentials, as on their own machines. It leaves the receiver stopped.
+func (s *site) formatElsewhere() {
+	for i := range s.Nodes {
+		s.kill(i)
+	}
+	for i, n := range s.Nodes[:3] {
+		equal(s.t, "the error of emptying a folder", os.RemoveAll(n.DataDir), nil)
+		succeeds(s.t, "", "format", "--data-dir", n.DataDir, "--credentials", written(s.t, textOf(s.t, devcluster.CredentialsFile(s.Dir, n.Name))))
+		s.launch(s.t, i)
+	}
+}
+
+// foundsItself waits until the cores either serve, or say that they lack a signature.
+func (s *site) foundsItself() bool {
+	for ; s.ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		status := finish(s.t, program(s.t, "status", "--dir", s.Dir), "").stdout
+		if waits := strings.Contains(status, "waits for the authority's signature"); waits || strings.Contains(status, "leading") {
+			return !waits
+		}
+	}
+	s.t.Fatal("the cores neither serve nor wait for a signature")
+	return false
+}
+
+func TestAFormatBesideTheAuthorityWaitsForFoundAfterARestore(t *testing.T) {
+	s := newSite(t)
+	s.restoreBySelf()
+	s.positionAfter(3, "restored")
+	s.kill(3) // It would tell of the restore.
+	s.redo([]int{0, 1, 2}, "format")
+	if s.foundsItself() {
+		t.Fatal("a format that the restore outranks was founded")
+	}
+	succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+	s.submit("kept")
+	s.launch(t, 3)
+	s.positionAfter(1, "kept")
+
+	elsewhere := program(t, "format", "--data-dir", t.TempDir(), "--credentials", written(t, textOf(t, devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))))
+	elsewhere.Env = append(os.Environ(), "TIDEWATER_AUTHORITY="+s.Dir)
+	contains(t, "a format that knows the authority by its environment", finish(t, elsewhere, "").stdout, foundNext)
+}
+
+func TestFoundFailsBesideAFormatThatARestoreOutranks(t *testing.T) {
+	for _, seen := range []bool{true, false} {
+		t.Run(fmt.Sprint("found has seen the restore=", seen), func(t *testing.T) {
+			s := newSite(t)
+			if s.restoreBySelf(); seen {
+				succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+			}
+			s.formatElsewhere()
+			s.submit("doomed")
+			fails(t, "format --authority", "", "found", "--dir", s.Dir)
+			s.redo([]int{0, 1, 2}, "format", "--authority", s.Dir)
+			succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+		})
+	}
+}
+
+func TestAFormatAfterARestoreIsNotFoundedUnsigned(t *testing.T) {
+	s := newSite(t)
+	s.restoreBySelf()
+	s.formatElsewhere()
+	var failure error
+	if s.foundsItself() {
+		failure = fmt.Errorf("the cores acknowledge index %s in a history that the restore outranks",
+			strings.TrimSpace(succeeds(t, "", "submit", "--dir", s.Dir, "doomed")))
+	}
+	knownbug.Always(t, "After a restore, a `format` away from the authority can lose what it acknowledges", failure)
+}
+
+func TestFoundPassesAfterASignedRestoreWasGivenUp(t *testing.T) {
+	s := newSite(t)
+	for i := range 3 {
+		s.kill(i)
+	}
+	s.restoreSigned(s.Nodes[0], s.backup, t.TempDir())
+	for i := range 3 {
+		s.launch(t, i)
+	}
+	s.submit("goes on")
+	succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+}
