@@ -3,8 +3,12 @@ package rolling
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 	"tidewater.example/tidewater/internal/stream"
@@ -13,9 +17,7 @@ import (
 func TestASpareAndARevocationBesideCoresOfTheLastRelease(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	c := startCluster(t, upgrade{processtest.LastRelease(t), processtest.Program(t), uint32(stream.Format5)}, 3, 0)
-	authority := t.TempDir() // The cores' own files must stay as they are.
-	c.must(os.CopyFS(filepath.Join(authority, "credentials"), os.DirFS(filepath.Join(c.Dir, "credentials"))))
-	c.must(os.Link(filepath.Join(c.Dir, "authority.pem"), filepath.Join(authority, "authority.pem")))
+	authority := c.copyOfAuthority()
 	at := func(core int, args ...string) []string {
 		return append(args, "--credentials", c.credentials(devcluster.Operator), "--cores", c.Nodes[core].Address())
 	}
@@ -31,4 +33,37 @@ func TestASpareAndARevocationBesideCoresOfTheLastRelease(t *testing.T) {
 	c.succeeds(c.older, at(1, "revoke", "--authority", authority, "--keep-latest", "core-1")...)
 	c.fails("may be forged", c.newer, at(1, "verify", "--archive", c.archive())...)
 	c.succeeds(c.older, at(2, "submit", "the cores go on")...)
+}
+
+func TestRenewFailsIfALoneCoreOfTheLastReleaseStaysExpiredBesideASpare(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	c := startCluster(t, upgrade{processtest.LastRelease(t), processtest.Program(t), uint32(stream.Format5)}, 1, 0)
+	c.Processes[0].Stop()
+	folder, err := admin.OpenFolder(c.Dir)
+	c.must(err)
+	expired, err := folder.Authority.Issue(identity.Request{Name: "core-1", Role: identity.Core, Issued: time.Now().Add(-2 * time.Hour), Validity: time.Hour})
+	c.must(err)
+	c.must(os.WriteFile(c.credentials("core-1"), expired, 0o600))
+	authority := c.copyOfAuthority()
+	c.restart(0, c.older)
+	c.succeeds(c.newer, "cores", "replace", "--authority", authority, "core-1", c.Nodes[0].Address())
+	c.await(func() []string { // until the core listens
+		_, stderr, err := c.run(c.newer, "renew", "--authority", authority, "--expired", "--valid", "900d",
+			"--credentials", c.credentials(devcluster.Operator), "--cores", c.Nodes[0].Address())
+		if err == nil {
+			t.Fatal("renew has succeeded, although the core keeps only its spare's renewal")
+		}
+		if !strings.Contains(stderr, "keeps only the spare's renewal") {
+			return []string{stderr}
+		}
+		return nil
+	})
+}
+
+// copyOfAuthority returns a folder in which changes leave the cores' own files as they are.
+func (c *cluster) copyOfAuthority() string {
+	authority := c.TempDir()
+	c.must(os.CopyFS(filepath.Join(authority, "credentials"), os.DirFS(filepath.Join(c.Dir, "credentials"))))
+	c.must(os.Link(filepath.Join(c.Dir, "authority.pem"), filepath.Join(authority, "authority.pem")))
+	return authority
 }
