@@ -353,7 +353,7 @@ func (f *Folder) Revoke(operator *identity.Credentials, names []string, keepLate
 	}
 	return f.record(operator, func() ([]byte, error) {
 		if i := slices.IndexFunc(names, func(name string) bool { return keepLatest && f.isUnusedSpare(name, operator) }); i >= 0 {
-			return nil, fmt.Errorf("the latest file of %s is that of an unused spare, so this would revoke the machine that runs. "+
+			return nil, fmt.Errorf("the latest file of %s is that of an unused spare, as far as is known, so this would revoke the machine that runs. "+
 				"Start that spare, which revokes all earlier files", names[i])
 		}
 		return revoke(names...)

@@ -4,10 +4,12 @@ package admin
 // file of each that may. A renewal extends them all, and a new key is made only for one that is known to run.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,13 +95,35 @@ func (f *Folder) spareWaits(own identity.Certificate) bool {
 	return slices.ContainsFunc(others, func(m machine) bool { return m.Spare.Since > own.Spare.Since })
 }
 
-// isUnusedSpare reports whether a core's file is to replace a machine that neither the folder nor some credentials know as revoked.
+// noteFormer is for a core whose file is about to give way to a spare's. It needs the lock.
+func (f *Folder) noteFormer(core string) error {
+	noted, err := f.issues()
+	if err != nil {
+		return err
+	}
+	last := noted[identity.FoldName(core)]
+	last.Former = time.Time{} // The record alone may be old, since v0.4.0 does not keep it.
+	if _, _, err := f.certificate(core); err == nil {
+		last.Former = f.issuedTo(core, noted).UTC()
+	}
+	noted[identity.FoldName(core)] = last
+	return f.saveIssues(noted)
+}
+
+// isUnusedSpare reports whether a core's file is a spare's, unless the folder or some credentials know all earlier machines
+// as revoked. If their last issue is not on record, that takes the revocation which the spare brings.
 func (f *Folder) isUnusedSpare(core string, knowing *identity.Credentials) bool {
-	others, _ := f.otherMachines(core, knowing) // FindMachine reports it
-	return slices.ContainsFunc(others, func(m machine) bool {
-		asker, err := f.asker()
-		return m.Spare.Since < f.spareOf(core).Since && (err != nil || asker.CheckRevoked(m.Peer) == nil)
-	})
+	if f.spareOf(core).Since == 0 {
+		return false
+	}
+	noted, _ := f.issues() // Without it, the spare's revocation decides.
+	former := identity.Peer{Name: core, Issued: noted[identity.FoldName(core)].Former}
+	if former.Issued.IsZero() {
+		brought, _ := f.carriedRevocation(core)
+		former.Issued = time.Unix(0, cmp.Or(brought.UpTo, math.MaxInt64))
+	}
+	asker, err := f.asker()
+	return knowing.CheckRevoked(former) == nil && (err != nil || asker.CheckRevoked(former) == nil)
 }
 
 // RenewOtherMachines is Renew for those of the cores in its results. knowing has the cluster's revocations.

@@ -31,6 +31,8 @@ type lastIssue struct {
 	Allow   []string      `json:"allow,omitempty"`
 	Publish []string      `json:"publish,omitempty"`
 	Spare   bool          `json:"spare,omitempty"`
+	// Former is when the last file before the latest spare's was issued, if the folder had that file.
+	Former time.Time `json:"former,omitzero"`
 	// Narrowing is set while the earlier files are yet to be revoked.
 	Narrowing narrowing `json:"narrowing,omitzero"`
 }
@@ -127,7 +129,8 @@ func (f *Folder) noteGranted(signed []identity.Request) error {
 	}
 	for _, r := range signed {
 		name := identity.FoldName(r.Name)
-		noted[name] = lastIssue{noted[name].Time, r.Role, r.Hosts, r.Zone, r.Allow, r.Publish, r.Spare.Since != 0, noted[name].Narrowing}
+		last := noted[name]
+		noted[name] = lastIssue{last.Time, r.Role, r.Hosts, r.Zone, r.Allow, r.Publish, r.Spare.Since != 0, last.Former, last.Narrowing}
 	}
 	return f.saveIssues(noted)
 }

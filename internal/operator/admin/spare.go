@@ -46,6 +46,9 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 		return err
 	}
 	revocations := slices.Concat(earlier, revocation)
+	if err := f.noteFormer(request.Name); err != nil {
+		return err
+	}
 	dated := []identity.Request{request}
 	if err := f.date(dated, revocations); err != nil {
 		return err
@@ -61,12 +64,18 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 
 // formerRevocation returns the revocation of a name's earlier machines that its spare's file carries, if any.
 func (f *Folder) formerRevocation(r identity.Request) []byte {
-	file, _ := bounded.ReadFile(f.CredentialsFile(r.Name), bounded.Text) // Without that file, the request is no spare's.
-	carried, _ := identity.ReadRevocations(file)
-	if revocation, found := carried[identity.FoldName(r.Name)]; found && r.Spare.Since != 0 {
+	if revocation, found := f.carriedRevocation(r.Name); found && r.Spare.Since != 0 {
 		return revocation.PEM()
 	}
 	return nil
+}
+
+// carriedRevocation returns the latest of a name in its own file.
+func (f *Folder) carriedRevocation(name string) (_ identity.Revocation, found bool) {
+	file, _ := bounded.ReadFile(f.CredentialsFile(name), bounded.Text) // Without that file, the name has no spare.
+	carried, _ := identity.ReadRevocations(file)
+	revocation, found := carried[identity.FoldName(name)]
+	return revocation, found
 }
 
 // spareOf returns the spare in a name's credentials, or none if they cannot be read.

@@ -101,3 +101,38 @@ func TestKeepingAnUnusedSparesFileRevokesNoRunningMachine(t *testing.T) {
 	_, err = f.Revoke(operator, []string{"a"}, true)
 	check(t, err)
 }
+
+func TestKeepingAnUnusedSparesFileRevokesNoMachineWhoseFileWasTakenOut(t *testing.T) {
+	for name, before := range map[string]func(*Folder, *identity.Credentials){
+		"the first machine": func(*Folder, *identity.Credentials) {},
+		"an earlier spare": func(f *Folder, operator *identity.Credentials) {
+			check(t, f.Replace(identity.Request{Name: "a"}, "runs:7400"))
+			_, err := operator.AddRevocations(holderIn(t, f, "a").Revocations())
+			check(t, err)
+		},
+		"a key that the record lacks, as after v0.4.0": func(f *Folder, operator *identity.Credentials) {
+			_, err := f.Revoke(operator, []string{"a"}, false)
+			check(t, err)
+			noted, err := f.issues()
+			check(t, err)
+			check(t, f.Issue(identity.Request{Role: identity.Core}, []string{"a"}, true))
+			check(t, f.saveIssues(noted))
+		},
+	} {
+		f, err := CreateFolder(t.TempDir(), "test", []string{"a"})
+		check(t, err)
+		operator := holderIn(t, f, FirstOperator)
+		before(f, operator)
+		running := holderIn(t, f, "a").Self()
+		check(t, os.Remove(f.CredentialsFile("a")))
+		check(t, f.Replace(identity.Request{Name: "a"}, "unused:7400"))
+		_, err = f.Revoke(operator, []string{"a"}, true)
+		if err == nil || !strings.Contains(err.Error(), "unused spare") || operator.CheckRevoked(running) != nil {
+			t.Errorf("%s runs, and its spare has not started: %v", name, err)
+		}
+		_, err = operator.AddRevocations(holderIn(t, f, "a").Revocations())
+		check(t, err)
+		_, err = f.Revoke(operator, []string{"a"}, true)
+		check(t, err)
+	}
+}
