@@ -197,16 +197,16 @@ func (d *archiveDrill) restore(r restoring) {
 	w := d.load
 	var last uint64
 	for _, core := range d.cores {
-		d.note(d.emptyFolder(core))
-		own := []string{"restore", "--data-dir", d.path(core, "data"), "--credentials", d.credentials(core), "--from", d.archive}
-		out, err := d.program.run(w.ctx, append(own, r.flags...)...)
+		out, err := d.restoreAndSign(core, append([]string{"--from", d.archive}, r.flags...)...)
+		if w.ctx.Err() != nil {
+			return
+		}
 		last = numberAfter(`commands +\d+ to `, out)
 		if err != nil || last < r.least || last > r.most {
 			w.trouble("a restore with %v must end from %d to %d, and printed %s: %v", r.flags, r.least, r.most, out, err)
 			w.cancel()
 			return
 		}
-		d.note(d.sign(core))
 	}
 	log.Printf("restored up to %d with %v; the archive had %d", last, r.flags, len(d.exported))
 	d.exported = d.exported[:min(last, uint64(len(d.exported)))]

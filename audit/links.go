@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,9 +22,14 @@ type link struct{ from, to string }
 // its bytes, and its hang-ups, until it is healed.
 type switchboard struct {
 	ctx     context.Context
+	failed  func(error)
 	running sync.WaitGroup
 	// proxies is fixed once the switchboard is made.
 	proxies map[link]string
+
+	refusing sync.Mutex // guards the next two
+	refusals int
+	reserved map[link]net.Listener
 
 	mu       sync.Mutex // guards the rest
 	changed  *sync.Cond
@@ -44,36 +51,84 @@ type line struct {
 	freeAt         time.Time
 }
 
-// newSwitchboard runs until ctx ends. It calls failed if a proxy stops before that.
-func newSwitchboard(ctx context.Context, parties, nodes []string, failed func(error)) (*switchboard, error) {
+// newSwitchboard runs until ctx ends. It calls failed if a proxy stops before that. Some proxies have reserved
+// addresses, which nothing else can take while they refuse.
+func newSwitchboard(ctx context.Context, parties, nodes []string, reserved map[link]string, failed func(error)) (*switchboard, error) {
 	s := &switchboard{
-		ctx: ctx, proxies: map[link]string{}, listens: map[string]string{},
+		ctx: ctx, failed: failed, proxies: map[link]string{}, reserved: map[link]net.Listener{}, listens: map[string]string{},
 		cuts: map[link]int{}, delays: map[link]time.Duration{}, hangUps: map[net.Conn]link{}, lines: map[link]*line{},
 		lengths: map[link]time.Duration{}, frozen: map[net.Conn]bool{},
 	}
 	s.changed = sync.NewCond(&s.mu)
 	context.AfterFunc(ctx, func() { s.update(func() { s.shutDown = true }) })
 	for _, l := range between(parties, nodes) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := s.listen(l, cmp.Or(reserved[l], "127.0.0.1:0"))
 		if err != nil {
 			return nil, err
 		}
-		context.AfterFunc(ctx, func() { _ = listener.Close() })
-		s.proxies[l] = listener.Addr().String()
-		s.running.Go(func() {
-			for {
-				conn, err := listener.Accept()
-				if err != nil {
-					if ctx.Err() == nil {
-						failed(fmt.Errorf("the check's own proxy from %q to %s failed: %w", l.from, l.to, err))
-					}
-					return
-				}
-				s.running.Go(func() { s.connect(conn, l) })
-			}
-		})
+		if s.proxies[l] = listener.Addr().String(); reserved[l] != "" {
+			s.reserved[l] = listener
+		}
 	}
 	return s, nil
+}
+
+func (s *switchboard) listen(l link, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
+	s.running.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				if !errors.Is(err, net.ErrClosed) {
+					s.proxyFailed(l, err)
+				}
+				return
+			}
+			s.running.Go(func() { s.connect(conn, l) })
+		}
+	})
+	return listener, nil
+}
+
+func (s *switchboard) proxyFailed(l link, err error) {
+	if s.ctx.Err() == nil {
+		s.failed(fmt.Errorf("the check's own proxy from %q to %s failed: %w", l.from, l.to, err))
+	}
+}
+
+// refuse has the reserved addresses refuse connections, as those of stopped nodes do, until each caller has resumed.
+func (s *switchboard) refuse() (resume func()) {
+	s.refusing.Lock()
+	defer s.refusing.Unlock()
+	if s.refusals++; s.refusals == 1 {
+		for _, listener := range s.reserved {
+			_ = listener.Close()
+		}
+	}
+	return func() {
+		s.refusing.Lock()
+		defer s.refusing.Unlock()
+		if s.refusals--; s.refusals == 0 {
+			for l := range s.reserved {
+				s.listenAgain(l)
+			}
+		}
+	}
+}
+
+// listenAgain may have to wait for a child process, which holds the closed listener until it runs its program.
+func (s *switchboard) listenAgain(l link) {
+	var listener net.Listener
+	var err error
+	if await(s.ctx, patience, func() bool { listener, err = s.listen(l, s.proxies[l]); return err == nil }) {
+		s.reserved[l] = listener
+	} else {
+		s.proxyFailed(l, err)
+	}
 }
 
 // between returns the links from each of some parties to each of others.

@@ -55,9 +55,11 @@ func (n *nemesis) refill(cores []string, owed uint64) {
 	n.watchReturn(cores, owed)
 }
 
+// formatOne does so as on a core's own machine, where nothing tells that the first manifest is spent.
 func (n *nemesis) formatOne(core string) error {
-	err := n.emptyFolder(core)
-	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core))
+	credentials, err := os.ReadFile(n.credentials(core))
+	err = errors.Join(err, os.WriteFile(n.path(core, "own.pem"), credentials, 0o600), n.emptyFolder(core))
+	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.path(core, "own.pem"))
 	return err
 }
 

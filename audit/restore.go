@@ -105,20 +105,58 @@ func (n *nemesis) returnFromLastEpoch(cores []string) {
 	n.watchReturn(cores, w.kept+1)
 }
 
-// restoreOne follows the recipe on a stopped core.
+// signed is what a restore prints if it has.
+const signed = "signed    by the authority"
+
+// restoreOne follows the recipe on one core, while all are stopped.
 func (n *nemesis) restoreOne(core string) error {
-	err := n.emptyFolder(core)
-	n.operate("restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--from", n.backupDir())
-	return errors.Join(err, n.sign(core))
+	_, err := n.restoreAndSign(core, "--from", n.backupDir())
+	return err
 }
 
-// sign does so for a restored log, whatever runs. The program would not: behind their proxies, no cores are seen to be stopped.
-func (c *cluster) sign(core string) error {
-	authority, err := admin.OpenFolder(c.dir)
+// restoreAndSign requires the program to sign by itself, since all cores are stopped. On a busy machine it may lack the
+// time to see that, and is then run again.
+func (n *nemesis) restoreAndSign(core string, flags ...string) (out string, err error) {
+	resume := n.board.refuse()
+	defer resume()
+	n.load.eventually("the signature of a restore while all cores are stopped", func() error {
+		if out, err = n.runRestore(core, flags...); err == nil && !strings.Contains(out, signed) {
+			return fmt.Errorf("it printed %s", out)
+		}
+		return nil
+	})
+	if n.load.ctx.Err() != nil {
+		return out, nil
+	}
+	return out, err
+}
+
+// restoreBesideRunning requires the program not to sign. It then signs all the same, which is the worse mistake.
+func (n *nemesis) restoreBesideRunning(core string) error {
+	out, err := n.runRestore(core, "--from", n.backupDir())
+	switch {
+	case n.load.ctx.Err() != nil:
+		return nil
+	case err != nil:
+		return err
+	case strings.Contains(out, signed):
+		return fmt.Errorf("a restore has signed while cores run: %s", out)
+	}
+	authority, err := admin.OpenFolder(n.dir)
 	if err != nil {
 		return err
 	}
-	return store.Authorize(vfs.OS{}, c.path(core, "data"), authority)
+	return store.Authorize(vfs.OS{}, n.path(core, "data"), authority)
+}
+
+func (n *nemesis) runRestore(core string, flags ...string) (string, error) {
+	if err := n.emptyFolder(core); err != nil {
+		return "", err
+	}
+	return n.program.run(n.load.ctx, append([]string{
+		"restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core),
+		"--cores", strings.Join(n.load.addresses(embedded, n.cores), ","),
+	}, flags...)...)
 }
 
 // emptyFolder removes all of a stopped core's data but the revocations.

@@ -18,13 +18,17 @@ type moment struct {
 }
 
 // randomMoments goes through restores of any earlier moment, and through blackouts that put old copies back.
-func randomMoments(random *rand.Rand) []moment {
+func randomMoments(random *rand.Rand, adjacent bool) []moment {
 	number := uint64(1 << 20)
 	all := []moment{{epoch: stream.Epoch{Number: number, FirstIndex: 1}, commands: []uint64{1, 2, 3, 4, 5}}}
 	var restores []moment
 	for range 12 {
-		number += 2 // Drawn numbers lie far apart, and a branch also takes the one below its own.
 		m := all[random.IntN(len(all))]
+		// A branch also takes the number below its own. That is another history's only by chance, but stream.DrawAbove can make it the parent's.
+		if !adjacent || number != max(m.epoch.Number, m.branch.Number) {
+			number++
+		}
+		number++
 		m.commands = slices.Clone(m.commands[:max(len(m.commands)-random.IntN(4), 1)])
 		next := uint64(len(m.commands)) + 1
 		if random.IntN(3) == 0 && next >= m.epoch.FirstIndex {
@@ -46,8 +50,8 @@ func randomMoments(random *rand.Rand) []moment {
 }
 
 func TestNoRecalledEpochLetsAReaderKeepAnUndoneCommand(t *testing.T) {
-	for seed := range uint64(500) {
-		all := randomMoments(rand.New(rand.NewPCG(seed, 0)))
+	for seed := range uint64(1000) {
+		all := randomMoments(rand.New(rand.NewPCG(seed%500, 0)), seed >= 500)
 		for i, now := range all {
 			for _, then := range all[:i] {
 				for count := range uint64(len(then.commands)) + 1 {
