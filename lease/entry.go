@@ -114,9 +114,7 @@ func (e *entry) obstacle(id string, command tidewater.Command) Lease {
 	if turn := e.turnOf(id); !e.held() && turn.After(until) {
 		until = turn
 	}
-	if awaited := e.awaitedUntil(id); awaited.After(until) {
-		until = awaited
-	}
+	until = latest(until, e.awaitedUntil(id))
 	return Lease{Name: e.Name, Deadline: until, Expires: command.Time.Add(until.Sub(command.LeaseTime))}
 }
 

@@ -15,6 +15,13 @@ func beforeNotice(d time.Duration) time.Duration { return d / 4 }
 
 func notice(d time.Duration) time.Duration { return d - beforeNotice(d) }
 
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// mayNeedUntil returns the end of the whole turn that a waiter has asked for. No notice ends sooner, whatever its place.
+func (w *waiter) mayNeedUntil(from time.Time) time.Time {
+	return from.Add(time.Duration(w.TurnMillis) * time.Millisecond)
+}
+
 // due returns the lease time at which a waiter should ask next.
 func (e *entry) due(w *waiter) time.Time {
 	if w.Again.IsZero() || w.after == 0 {
@@ -59,7 +66,7 @@ func (e *entry) press(r request, at time.Time) {
 			return
 		}
 		if w.Until.IsZero() && !e.due(w).Add(beforeNotice(w.turn)).After(at) {
-			w.Until = at.Add(notice(w.after + w.turn))
+			w.Until = latest(at.Add(notice(w.after+w.turn)), w.mayNeedUntil(latest(w.Again, e.Freed)))
 		}
 	}
 }
@@ -70,8 +77,8 @@ func (e *entry) awaitedUntil(id string) (until time.Time) {
 		if w.ID == id {
 			break
 		}
-		if last := w.Again.Add(time.Duration(w.TurnMillis) * time.Millisecond); !w.Again.IsZero() && last.After(until) {
-			until = last
+		if !w.Again.IsZero() {
+			until = latest(until, w.mayNeedUntil(w.Again))
 		}
 	}
 	return until

@@ -177,3 +177,34 @@ func TestShortWaitsThatRunOutKeepNoNameFromEachOther(t *testing.T) {
 		t.Error("no job got the name, which nobody else wants")
 	})
 }
+
+// The next waiter asks all the time, from when both ahead are overdue, or from just after the slow one's first repeat.
+func TestAWaiterBehindADeadOneHasTheWholeTurnThatItAskedFor(t *testing.T) {
+	const turn = 20_000
+	for _, pressedFrom := range []int{3000, turn} {
+		var table lease.Table
+		var index uint64
+		ask := func(ms int, id string, turn int) bool {
+			index++
+			data := fmt.Appendf(nil, `{"lease":"acquire","name":"a","holder":%q,"id":%[1]q,"ttl_ms":1000,"turn_ms":%d}`, id, turn)
+			return table.Apply(tidewater.Command{Index: index, Time: at(ms), LeaseTime: at(ms), Format: 6, Data: data}) == nil
+		}
+		ask(0, "holder", 0)
+		ask(0, "dead", 2000)
+		ask(0, "slow", turn)
+		ask(0, "next", 2000)
+		const freed = 1000
+		first := ""
+		for ms := 0; first == "" && ms < 2*turn; ms += 100 {
+			switch {
+			case ms > 0 && ms%(turn-100) == 0 && ask(freed+ms, "slow", turn):
+				first = "slow"
+			case ms >= pressedFrom && ask(freed+ms, "next", 2000):
+				first = "next"
+			}
+		}
+		if first != "slow" {
+			t.Errorf("pressed from %d ms on, the name went to %q", pressedFrom, first)
+		}
+	}
+}
