@@ -73,8 +73,10 @@ type FleetResponse struct {
 	NowMs int64 `protobuf:"varint,22,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	// The subscriptions that are expected at cores, as CORE/NAME with the core's name in lower case.
 	CoreSubscriptions []string `protobuf:"bytes,23,rep,name=core_subscriptions,json=coreSubscriptions,proto3" json:"core_subscriptions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The expected receivers that have not reported since the last restore, so that their subscriptions are not known.
+	UnheardSinceRestore []string `protobuf:"bytes,24,rep,name=unheard_since_restore,json=unheardSinceRestore,proto3" json:"unheard_since_restore,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FleetResponse) Reset() {
@@ -159,6 +161,13 @@ func (x *FleetResponse) GetNowMs() int64 {
 func (x *FleetResponse) GetCoreSubscriptions() []string {
 	if x != nil {
 		return x.CoreSubscriptions
+	}
+	return nil
+}
+
+func (x *FleetResponse) GetUnheardSinceRestore() []string {
+	if x != nil {
+		return x.UnheardSinceRestore
 	}
 	return nil
 }
@@ -1586,7 +1595,7 @@ var File_tidewater_v1_fleet_proto protoreflect.FileDescriptor
 const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x18tidewater/v1/fleet.proto\x12\ftidewater.v1\x1a\x19tidewater/v1/status.proto\"\x0e\n" +
-	"\fFleetRequest\"\xe1\x03\n" +
+	"\fFleetRequest\"\x95\x04\n" +
 	"\rFleetResponse\x121\n" +
 	"\x06roster\x18\x01 \x03(\v2\x19.tidewater.v1.RosterEntryR\x06roster\x124\n" +
 	"\tsightings\x18\x02 \x03(\v2\x16.tidewater.v1.SightingR\tsightings\x121\n" +
@@ -1595,7 +1604,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\aexpired\x18\x14 \x03(\tR\aexpired\x12&\n" +
 	"\x04hour\x18\x15 \x01(\v2\x12.tidewater.v1.HourR\x04hour\x12\x15\n" +
 	"\x06now_ms\x18\x16 \x01(\x03R\x05nowMs\x12-\n" +
-	"\x12core_subscriptions\x18\x17 \x03(\tR\x11coreSubscriptions\x1aE\n" +
+	"\x12core_subscriptions\x18\x17 \x03(\tR\x11coreSubscriptions\x122\n" +
+	"\x15unheard_since_restore\x18\x18 \x03(\tR\x13unheardSinceRestore\x1aE\n" +
 	"\x17MissingCoreSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x93\x01\n" +

@@ -734,7 +734,7 @@ type Progress struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The name in the subscriber's credentials. Empty inside the node's own process.
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	// How many subscribers use the name now. With several, this is the slowest.
+	// How many subscribers use the name now. With several, this is the one that is worst off.
 	// With none, the application has gone.
 	Subscribers uint32 `protobuf:"varint,3,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
 	// The first index that it has not applied, or 0 if it has not been here since
@@ -759,6 +759,8 @@ type Progress struct {
 	UndoneFrom uint64 `protobuf:"varint,11,opt,name=undone_from,json=undoneFrom,proto3" json:"undone_from,omitempty"`
 	// Whether one of its workers is missing, which may be before next_index.
 	Short bool `protobuf:"varint,70,opt,name=short,proto3" json:"short,omitempty"`
+	// The first index that any of its workers still needs, whatever their credentials. Unset if it has none, and by v0.4.0.
+	NeededIndex *uint64 `protobuf:"varint,71,opt,name=needed_index,json=neededIndex,proto3,oneof" json:"needed_index,omitempty"`
 	// The latest format that all its subscribers read, or 0 if the node decodes blocks for them.
 	ReadsFormat   uint32 `protobuf:"varint,80,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -877,6 +879,13 @@ func (x *Progress) GetShort() bool {
 		return x.Short
 	}
 	return false
+}
+
+func (x *Progress) GetNeededIndex() uint64 {
+	if x != nil && x.NeededIndex != nil {
+		return *x.NeededIndex
+	}
+	return 0
 }
 
 func (x *Progress) GetReadsFormat() uint32 {
@@ -1688,7 +1697,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xfb\x02\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xb4\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1705,8 +1714,10 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vundone_from\x18\v \x01(\x04R\n" +
 	"undoneFrom\x12\x14\n" +
-	"\x05short\x18F \x01(\bR\x05short\x12!\n" +
-	"\freads_format\x18P \x01(\rR\vreadsFormat\"\xa9\x01\n" +
+	"\x05short\x18F \x01(\bR\x05short\x12&\n" +
+	"\fneeded_index\x18G \x01(\x04H\x00R\vneededIndex\x88\x01\x01\x12!\n" +
+	"\freads_format\x18P \x01(\rR\vreadsFormatB\x0f\n" +
+	"\r_needed_index\"\xa9\x01\n" +
 	"\vFleetCounts\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\rR\bexpected\x12\x1c\n" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
@@ -1857,6 +1868,7 @@ func file_tidewater_v1_status_proto_init() {
 	}
 	file_tidewater_v1_archive_proto_init()
 	file_tidewater_v1_snapshot_proto_init()
+	file_tidewater_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

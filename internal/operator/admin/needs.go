@@ -65,7 +65,11 @@ func placeOf(p *v1.Progress) (next uint64, text string) {
 	if p.GetUndoneFrom() > 0 { // That worker is reported, though another may be further back.
 		return 0, "it has applied undone commands"
 	}
-	return p.GetNextIndex(), fmt.Sprint("at index ", p.GetNextIndex())
+	next = p.GetNextIndex()
+	if p.NeededIndex != nil {
+		next = min(next, p.GetNeededIndex())
+	}
+	return next, fmt.Sprint("at index ", next)
 }
 
 // behind names the subscriptions that have not reached an index, and the receivers that were last heard short of it.

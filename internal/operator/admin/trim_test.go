@@ -34,6 +34,8 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 	}
 	undone := report(120, 0, false)
 	undone[0].GetStatus().GetProgress()[0].UndoneFrom = 100
+	hidden := report(100, 0, false)
+	hidden[0].GetStatus().GetProgress()[0].NeededIndex = new(uint64(10))
 	for name, c := range map[string]struct {
 		sightings []*v1.Sighting
 		atCores   []string
@@ -46,6 +48,7 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		"a dead worker beside another":   {sightings: report(100, 0, true), holds: "r1/billing"},
 		"a worker before the trim":       {sightings: report(1, 0, false), holds: "r1/billing"},
 		"an undone worker":               {sightings: undone, holds: "r1/billing"},
+		"a worker that is not shown":     {sightings: hidden, holds: "r1/billing"},
 		"a core that is down":            {sightings: report(100, 0, false), atCores: []string{"c2/maps"}, holds: "c2/maps"},
 	} {
 		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}

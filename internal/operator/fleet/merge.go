@@ -69,6 +69,9 @@ func Merge(answers []*v1.FleetResponse) Picture {
 		for _, key := range answer.GetCoreSubscriptions() {
 			subscriptions[key] = 1
 		}
+		for _, receiver := range answer.GetUnheardSinceRestore() {
+			subscriptions[keyOf(receiver, anySubscription)] = 1
+		}
 		for core, age := range answer.GetMissingCoreSeconds() {
 			keepLeast(p.MissingCores, core, age)
 		}

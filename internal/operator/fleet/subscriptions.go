@@ -7,8 +7,10 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 )
 
+// anySubscription stands for those of a receiver that has not reported since the last restore.
+const anySubscription = "*"
+
 // Subscriptions returns the names of those that a roster expects, by their node's name in lower case.
-// A receiver that has not reported since the last restore may have any, which "*" stands for.
 func Subscriptions(roster facts.Roster, cores facts.Cores, restores uint64) map[string][]string {
 	expected := map[string][]string{}
 	for key, m := range roster {
@@ -16,16 +18,26 @@ func Subscriptions(roster facts.Roster, cores facts.Cores, restores uint64) map[
 		if _, seated := cores.Find(node); m.Generation.Retired() || atCore && !seated {
 			continue
 		}
-		if m.Generation.Expected() && max(m.Restores, m.Vouched) < restores {
-			expected[node] = append(expected[node], "*")
-		}
 		for name, g := range m.Subscriptions {
 			if g.Expected() {
 				expected[node] = append(expected[node], strings.TrimPrefix(name, coreMark))
 			}
 		}
 	}
+	for _, receiver := range unheardSinceRestore(roster, restores) {
+		expected[receiver] = append(expected[receiver], anySubscription)
+	}
 	return expected
+}
+
+func unheardSinceRestore(roster facts.Roster, restores uint64) (receivers []string) {
+	for name, m := range roster {
+		if !isAtCore(name) && m.Generation.Expected() && max(m.Restores, m.Vouched) < restores {
+			receivers = append(receivers, name)
+		}
+	}
+	slices.Sort(receivers)
+	return receivers
 }
 
 // coreSubscriptions takes what View.awaited returns.

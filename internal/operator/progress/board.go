@@ -296,6 +296,13 @@ type Stream struct {
 	UndoneFrom func(Position) uint64
 }
 
+func (s Stream) undoneFrom(at Position) uint64 {
+	if s.UndoneFrom == nil || at.Epoch == 0 {
+		return 0
+	}
+	return s.UndoneFrom(at)
+}
+
 // Describe fills in each name's progress, and the node's lag.
 func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	now := b.lock()
@@ -307,13 +314,13 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	}
 	b.prune(now)
 	s.LagSeconds = known.Silence.Seconds()
-	byName, shown := map[string]*v1.Progress{}, map[Subscriber]bool{}
+	byName, shown, needed := map[string]*v1.Progress{}, map[Subscriber]bool{}, b.needed(now, known)
 	for _, r := range b.readers {
 		if r.who.Guest && !r.present(now) { // it may have gone back, and left its line open
 			continue
 		}
 		p := b.judge(now, r, known)
-		p.Short = short[p.GetName()]
+		p.Short, p.NeededIndex = short[p.GetName()], needed[p.GetName()]
 		if b.isOwnLag(r) {
 			s.LagSeconds = max(s.LagSeconds, p.GetLagSeconds())
 		}
@@ -369,10 +376,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	p := &v1.Progress{
 		Name: r.who.Name, Holder: r.who.Holder, Guest: b.isGuest(r.who) || r.forgotten,
 		NextIndex: at.Index, Epoch: at.Epoch,
-		ReadsFormat: r.who.ReadsFormat,
-	}
-	if known.UndoneFrom != nil && at.Epoch != 0 {
-		p.UndoneFrom = known.UndoneFrom(at)
+		ReadsFormat: r.who.ReadsFormat, UndoneFrom: known.undoneFrom(at),
 	}
 	applied := cmp.Or(p.GetUndoneFrom(), at.Index)
 	if r.present(now) {

@@ -41,8 +41,7 @@ func (b *Board) standing(now time.Duration, name string) Standing {
 	}
 	var positions []Position
 	for _, r := range b.readers {
-		// One that was retired counts for as long as it may be between two signs of life.
-		if r.who.Name != name || r.who.Guest || (r.forgotten && (b.isForeign(r.who) || now-r.forgottenAt >= MissedAfter)) {
+		if r.who.Name != name || !b.counts(now, r) {
 			continue
 		}
 		positions = append(positions, r.positions(now)...)
@@ -54,6 +53,29 @@ func (b *Board) standing(now time.Duration, name string) Standing {
 		s.Position = slowest(positions)
 	}
 	return s
+}
+
+// counts reports whether a reader's place is part of its name's.
+// One that was retired counts for as long as it may be between two signs of life.
+func (b *Board) counts(now time.Duration, r *Reader) bool {
+	return r.who.Name != "" && !r.who.Guest && (!r.forgotten || !b.isForeign(r.who) && now-r.forgottenAt < MissedAfter)
+}
+
+// needed returns, by name, the first index that any worker has not applied in the node's history.
+func (b *Board) needed(now time.Duration, known Stream) map[string]*uint64 {
+	first := map[string]*uint64{}
+	for _, r := range b.readers {
+		if !b.counts(now, r) {
+			continue
+		}
+		for _, at := range r.positions(now) {
+			index := cmp.Or(known.undoneFrom(at), at.Index)
+			if least := first[r.who.Name]; least == nil || index < *least {
+				first[r.who.Name] = &index
+			}
+		}
+	}
+	return first
 }
 
 func slowest(positions []Position) Position {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/operator/health"
 )
 
@@ -55,6 +56,30 @@ func TestANameStandsWhereItsSlowestSubscriberDoes(t *testing.T) {
 		other.Applied(Position{90, 6})
 		r.wantStanding(Standing{Position: Position{Index: 5}, Holder: "ada", Present: true})
 	})
+}
+
+func TestANameNeedsWhatItsSlowestWorkerDoesWhicheverIsShown(t *testing.T) {
+	twin := ada
+	twin.Instance = 2
+	for name, c := range map[string]struct {
+		slow Subscriber
+		at   Position
+	}{
+		"a twin":                        {twin, Position{23, 7}},
+		"other credentials":             {bob, Position{23, 7}},
+		"other credentials, and undone": {bob, Position{900, 6}},
+	} {
+		run(t, func(r *rig) {
+			r.flow(time.Minute)
+			r.ReportFrom(new(line), ada, Position{501, 7}) // and then it is busy
+			r.flow(2*MissedAfter, func() { r.Report(c.slow, c.at) })
+			s := &v1.NodeStatus{}
+			r.Describe(s, Stream{UndoneFrom: func(at Position) uint64 { return map[uint64]uint64{6: 23}[at.Epoch] }})
+			if p := s.GetProgress()[0]; p.GetNeededIndex() != 23 {
+				t.Errorf("%s: %v", name, p)
+			}
+		})
+	}
 }
 
 func TestAPositionWithoutAnEpochHasThatOfWhatWasHandedOver(t *testing.T) {

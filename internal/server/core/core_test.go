@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
@@ -147,7 +148,7 @@ func testDamagedHistoryIsRepaired(t *testing.T) {
 	files := c.disks[2].Snapshot(dataDir)
 	spoiled := 0
 	for _, content := range files {
-		if at := strings.Index(string(content), c.committed[100]); at >= 0 {
+		if at := bytes.Index(content, c.findable(100)); at >= 0 {
 			content[at+10] ^= 1
 			spoiled++
 		}

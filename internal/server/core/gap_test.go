@@ -30,7 +30,7 @@ func (c *cluster) restartAll() {
 // spoilCommand damages a command on a core's disk. With headers, it also damages all that follows it in its segment.
 func (c *cluster) spoilCommand(i int, index uint64, headers bool) {
 	for name, data := range c.disks[i].Snapshot(dataDir) {
-		for at, from := 0, bytes.Index(data, []byte(c.committed[index])); from >= 0 && strings.HasSuffix(name, ".log"); at++ {
+		for at, from := 0, bytes.Index(data, c.findable(index)); from >= 0 && strings.HasSuffix(name, ".log"); at++ {
 			if c.disks[i].Spoil(dataDir+"/"+name, from+at); !headers || from+at == len(data)-1 {
 				break
 			}

@@ -34,7 +34,7 @@ func testHistoryThatNoCoreHasIsAnError(t *testing.T) {
 	}
 	for _, disk := range c.disks {
 		for name, data := range disk.Snapshot(dataDir) {
-			if at := bytes.Index(data, []byte(c.committed[3])); at >= 0 && strings.HasSuffix(name, ".log") {
+			if at := bytes.Index(data, c.findable(3)); at >= 0 && strings.HasSuffix(name, ".log") {
 				disk.Spoil(dataDir+"/"+name, at)
 			}
 		}

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"bytes"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -77,9 +78,21 @@ func testARefillVotesThoughNoCoreHasABlockBeforeItsCheckpoint(t *testing.T) {
 	}
 }
 
+// findableBytes is so much noise that no hash or signature on a disk has it by chance.
+const findableBytes = 8
+
+// findable returns a command to look for on a disk.
+func (c *cluster) findable(index uint64) []byte {
+	c.t.Helper()
+	if len(c.committed[index]) < findableBytes {
+		c.t.Fatalf("command %d is too short to look for", index)
+	}
+	return []byte(c.committed[index])
+}
+
 func (c *cluster) hasStored(i int, index uint64) bool {
 	for _, data := range c.disks[i].Snapshot(dataDir) {
-		if strings.Contains(string(data), c.committed[index]) {
+		if bytes.Contains(data, c.findable(index)) {
 			return true
 		}
 	}

@@ -98,7 +98,7 @@ func testRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
 		c.await(0, "it has trimmed", func(s *v1.NodeStatus) bool { return s.GetOldestIndex()+2 >= s.GetLastIndex() })
 		c.submitApart(client, 2)
 	}
-	if all := bytes.Join(slices.Collect(maps.Values(c.disks[0].Snapshot(dataDir))), nil); bytes.Contains(all, []byte(c.committed[1])) {
+	if all := bytes.Join(slices.Collect(maps.Values(c.disks[0].Snapshot(dataDir))), nil); bytes.Contains(all, c.findable(1)) {
 		t.Fatal("the first command is still on the disk")
 	}
 }
@@ -298,6 +298,9 @@ func TestARetentionWaitsForADepotThatHasNotReportedSinceARestore(t *testing.T) {
 		c.submitApart(c.dial(), 3)
 		time.Sleep(time.Minute)
 		c.check(0, 1)
+		if err := c.callTrim(&v1.TrimRequest{BeforeIndex: 3}); err == nil || !strings.Contains(err.Error(), "depot/*") {
+			t.Errorf("a trim gives %v", err)
+		}
 		c.startDepot("depot", "")
 		c.awaitOldest(0, 4)
 	})

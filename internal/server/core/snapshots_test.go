@@ -89,7 +89,7 @@ func (c *cluster) awaitSnapshot(index uint64) {
 // submitApart commits commands in blocks of their own, so that a trim can end at any.
 func (c *cluster) submitApart(client *tidewater.Client, count int) {
 	for range count {
-		c.submit(client, 1, 1)
+		c.submit(client, 1, findableBytes)
 		for i := range c.cores {
 			c.check(i, uint64(len(c.committed)))
 		}
