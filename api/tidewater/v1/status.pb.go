@@ -446,6 +446,8 @@ type NodeStatus struct {
 	Advice []string `protobuf:"bytes,41,rep,name=advice,proto3" json:"advice,omitempty"`
 	// Each named subscription, and one entry for all others. The worst comes first.
 	Progress []*Progress `protobuf:"bytes,42,rep,name=progress,proto3" json:"progress,omitempty"`
+	// The name and needed_index of the slowest guest that has not reached its own node yet, if there is one.
+	SlowestStray *Progress `protobuf:"bytes,140,opt,name=slowest_stray,json=slowestStray,proto3" json:"slowest_stray,omitempty"`
 	// Set on cores only.
 	Fleet         *FleetCounts `protobuf:"bytes,43,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -720,6 +722,13 @@ func (x *NodeStatus) GetProgress() []*Progress {
 	return nil
 }
 
+func (x *NodeStatus) GetSlowestStray() *Progress {
+	if x != nil {
+		return x.SlowestStray
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetFleet() *FleetCounts {
 	if x != nil {
 		return x.Fleet
@@ -734,7 +743,7 @@ type Progress struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The name in the subscriber's credentials. Empty inside the node's own process.
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	// How many subscribers use the name now. With several, this is the one that is worst off.
+	// How many subscribers use the name now. With several, this is the slowest.
 	// With none, the application has gone.
 	Subscribers uint32 `protobuf:"varint,3,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
 	// The first index that it has not applied, or 0 if it has not been here since
@@ -1652,7 +1661,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\rR\x04held\")\n" +
 	"\x0fFinalizeRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"\x12\n" +
-	"\x10FinalizeResponse\"\xbb\n" +
+	"\x10FinalizeResponse\"\xf9\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1696,7 +1705,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\tdecisions\x18\x18 \x03(\v2\x16.tidewater.v1.DecisionR\tdecisions\x12\x14\n" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
-	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
+	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12<\n" +
+	"\rslowest_stray\x18\x8c\x01 \x01(\v2\x16.tidewater.v1.ProgressR\fslowestStray\x12/\n" +
 	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xb4\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1842,23 +1852,24 @@ var file_tidewater_v1_status_proto_depIdxs = []int32{
 	15, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
 	16, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
 	9,  // 10: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
-	10, // 11: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
-	12, // 12: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	19, // 13: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
-	17, // 14: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 15: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 16: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 17: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	6,  // 18: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
-	1,  // 19: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 20: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 21: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	7,  // 22: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 11: tidewater.v1.NodeStatus.slowest_stray:type_name -> tidewater.v1.Progress
+	10, // 12: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
+	12, // 13: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	19, // 14: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
+	17, // 15: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 16: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 17: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 18: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	6,  // 19: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
+	1,  // 20: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 21: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 22: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	7,  // 23: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }

@@ -16,7 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/operator/health"
 )
 
-// need is the place of an expected subscription.
+// need is the place of an expected subscription, or of a stray.
 type need struct {
 	whose string
 	// next is the first index that it has not applied, or 0 if that is not known.
@@ -37,6 +37,11 @@ func (r Report) needs(expected map[string][]string) (all []need) {
 		}
 		for _, subscription := range slices.Sorted(slices.Values(expected[name])) {
 			all = append(all, n.needOf(subscription))
+		}
+	}
+	for _, n := range r.Nodes {
+		if p := n.Detail.GetSlowestStray(); p != nil {
+			all = append(all, need{Plain(n.Name + "/" + p.GetName()), p.GetNeededIndex(), fmt.Sprint("a guest at index ", p.GetNeededIndex())})
 		}
 	}
 	return all
@@ -93,7 +98,7 @@ func (r Report) behind(index uint64) (names []string) {
 	return names
 }
 
-// FirstNeeded returns the first index that any of the expected subscriptions may need, and names some that do.
+// FirstNeeded returns the first index that a stray or any of the expected subscriptions may need, and names some that do.
 // Those are as fleet.Subscriptions returns them. One that is before the oldest index may have other workers that are not.
 func (r Report) FirstNeeded(expected map[string][]string, oldest uint64) (first uint64, whom string) {
 	first = math.MaxUint64

@@ -76,13 +76,26 @@ func isLacking(roster facts.Roster, key string, crew facts.Crew) bool {
 	return roster.Lacks(key, crew) || (crew.Generation > roster.Of(key) && (crew.Workers > 0 || len(crew.Posts) > 0))
 }
 
+// lacksWorkers reports whether the roster has more of a name than the receiver knew of when it made a report.
+func lacksWorkers(m facts.Member, report *v1.Sighting, name string) bool {
+	shown := report.GetPosts()[name]
+	return max(report.GetCrews()[name], 1) < m.Workers[name] || shown != nil && facts.Posts(shown.GetPosts()).Lacks(m.Posts[name])
+}
+
+// doubtPlaces has a report claim no place for workers that the receiver has forgotten, as it does in a restart without a data folder.
+func doubtPlaces(m facts.Member, report *v1.Sighting) {
+	for _, p := range report.GetStatus().GetProgress() {
+		if lacksWorkers(m, report, p.GetName()) {
+			p.NeededIndex = new(uint64(0))
+		}
+	}
+}
+
 // rollsToTell returns those of the roster that a receiver's report does not show.
 func rollsToTell(m facts.Member, report *v1.Sighting) map[string]*v1.Roll {
 	rolls, room := map[string]*v1.Roll{}, postsPerFrameBytes
 	for name, g := range m.Subscriptions {
-		shown := report.GetPosts()[name]
-		lacksPosts := shown != nil && facts.Posts(shown.GetPosts()).Lacks(m.Posts[name])
-		if g.Expected() && (report.GetGenerations()[name] != uint64(g) || max(report.GetCrews()[name], 1) < m.Workers[name] || lacksPosts) {
+		if g.Expected() && (report.GetGenerations()[name] != uint64(g) || lacksWorkers(m, report, name)) {
 			rolls[name] = &v1.Roll{Generation: uint64(g), Workers: m.Workers[name]}
 			if room > 0 {
 				rolls[name].Posts = m.Posts[name]

@@ -315,6 +315,7 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 		}
 	}
 	m := roster[identity.FoldName(s.GetName())]
+	doubtPlaces(m, report)
 	vouched, justBack := m.Vouched >= restores, m.Restores < restores
 	poll := v.note(roster, src, !vouched && (justBack || report.GetComplete()))
 	v.takeCrews(state, src, report)

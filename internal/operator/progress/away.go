@@ -3,7 +3,11 @@ package progress
 // A worker that reads at a standby must be missed by some node. Its own node has only its reports, so it watches
 // the line that those come on. If it has never reached that node it is a stray, and the standby adopts it when it goes.
 
-import "time"
+import (
+	"time"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+)
 
 // away is what a Reader knows of such a worker.
 type away struct {
@@ -57,6 +61,21 @@ func (b *Board) SetStray(who Subscriber, stray bool) {
 			r.stray, r.settled = r.stray || stray, r.settled || !stray
 		}
 	}
+}
+
+func (r *Reader) isStray() bool { return r.stray && !r.settled }
+
+// slowestStray returns nil if there is none.
+func (b *Board) slowestStray(now time.Duration, known Stream) (slowest *v1.Progress) {
+	for _, r := range b.readers {
+		if !r.isStray() {
+			continue
+		}
+		if index := r.needs(now, known); slowest == nil || index < slowest.GetNeededIndex() {
+			slowest = &v1.Progress{Name: r.visits, NeededIndex: &index}
+		}
+	}
+	return slowest
 }
 
 // adopt has the board miss a stray that has gone, until the name is retired.

@@ -251,7 +251,7 @@ func (b *Board) prune(now time.Duration) {
 	var strays []*Reader
 	b.remove(func(r *Reader) bool {
 		switch {
-		case r.stray && !r.settled:
+		case r.isStray():
 			gone := !r.present(now) && !r.probe(now)
 			if gone {
 				strays = append(strays, r)
@@ -338,7 +338,7 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 			shown[r.who] = true
 		}
 	}
-	s.Progress = slices.SortedFunc(maps.Values(byName), worstFirst)
+	s.Progress, s.SlowestStray = slices.SortedFunc(maps.Values(byName), worstFirst), b.slowestStray(now, known)
 	if b.crowded {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("subscriptions have over %d names, so some are shown without theirs: retire those that have gone", MaxNames))
 	}
@@ -357,6 +357,10 @@ func combine(own, other *v1.Progress) *v1.Progress {
 	subscribers, guest := own.GetSubscribers()+other.GetSubscribers(), own.GetGuest()
 	worse := slices.MinFunc([]*v1.Progress{own, other}, worstFirst)
 	worse.Subscribers, worse.Guest = subscribers, guest
+	slower := slices.MinFunc([]*v1.Progress{worse, own, other}, func(a, b *v1.Progress) int { return cmp.Compare(a.GetNextIndex(), b.GetNextIndex()) })
+	if worse.GetName() != "" && !health.Undone(worse) { // A worker that is only away ranks first, wherever it is.
+		worse.NextIndex, worse.Epoch, worse.LagCommands, worse.LagSeconds = slower.GetNextIndex(), slower.GetEpoch(), slower.GetLagCommands(), slower.GetLagSeconds()
+	}
 	return worse
 }
 

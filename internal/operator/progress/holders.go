@@ -6,6 +6,7 @@ package progress
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -61,19 +62,25 @@ func (b *Board) counts(now time.Duration, r *Reader) bool {
 	return r.who.Name != "" && !r.who.Guest && (!r.forgotten || !b.isForeign(r.who) && now-r.forgottenAt < MissedAfter)
 }
 
-// needed returns, by name, the first index that any worker has not applied in the node's history.
+// needed returns, by name, the first index that any worker needs.
 func (b *Board) needed(now time.Duration, known Stream) map[string]*uint64 {
 	first := map[string]*uint64{}
 	for _, r := range b.readers {
 		if !b.counts(now, r) {
 			continue
 		}
-		for _, at := range r.positions(now) {
-			index := cmp.Or(known.undoneFrom(at), at.Index)
-			if least := first[r.who.Name]; least == nil || index < *least {
-				first[r.who.Name] = &index
-			}
+		if index, least := r.needs(now, known), first[r.who.Name]; least == nil || index < *least {
+			first[r.who.Name] = &index
 		}
+	}
+	return first
+}
+
+// needs returns the first index that the worker may not have applied in the node's history.
+func (r *Reader) needs(now time.Duration, known Stream) uint64 {
+	first := uint64(math.MaxUint64)
+	for _, at := range r.positions(now) {
+		first = min(first, cmp.Or(known.undoneFrom(at), at.Index))
 	}
 	return first
 }

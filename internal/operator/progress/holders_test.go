@@ -75,7 +75,7 @@ func TestANameNeedsWhatItsSlowestWorkerDoesWhicheverIsShown(t *testing.T) {
 			r.flow(2*MissedAfter, func() { r.Report(c.slow, c.at) })
 			s := &v1.NodeStatus{}
 			r.Describe(s, Stream{UndoneFrom: func(at Position) uint64 { return map[uint64]uint64{6: 23}[at.Epoch] }})
-			if p := s.GetProgress()[0]; p.GetNeededIndex() != 23 {
+			if p := s.GetProgress()[0]; p.GetNeededIndex() != 23 || c.slow == twin && p.GetNextIndex() != 23 {
 				t.Errorf("%s: %v", name, p)
 			}
 		})

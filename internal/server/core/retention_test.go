@@ -285,6 +285,54 @@ func TestARetentionWaitsForAWorkerThatHasEndedBesideAnother(t *testing.T) {
 	})
 }
 
+func TestATrimAsksAboutAWorkerThatItsDepotHasForgotten(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		depot := c.startDepot("depot", "")
+		first, second := c.startDispatcher(depot.Reader), c.startDispatcher(depot.Reader)
+		time.Sleep(enrolment)
+		second.stop()
+		c.submitApart(c.dial(), 3)
+		time.Sleep(enrolment)
+		first.stop()
+		c.must(depot.Close())
+		c.stop(0)
+
+		// The depot has no data folder, so its first report shows the worker that is back, and no other.
+		back := c.startDepot("depot", "")
+		go func() {
+			for range back.Named("dispatch").Subscribe(c.ctx, tidewater.From(4)) {
+			}
+		}()
+		time.Sleep(time.Second)
+		c.start(0)
+		c.awaitReady(0)
+		for range 100 {
+			if err := c.callTrim(&v1.TrimRequest{BeforeIndex: 4}); err == nil || !strings.Contains(err.Error(), "depot/dispatch") {
+				t.Fatalf("a trim gives %v", err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestARetentionWaitsForAWorkerThatHasOnlyReadAtItsStandby(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+		c.must(own.Close())
+		stray := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
+		stray.stuckAt.Store(2)
+		time.Sleep(enrolment)
+		c.submitApart(c.dial(), 3)
+		time.Sleep(time.Minute)
+		c.check(0, 2)
+		stray.stuckAt.Store(0)
+		c.awaitOldest(0, 4)
+	})
+}
+
 func TestARetentionWaitsForADepotThatHasNotReportedSinceARestore(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)

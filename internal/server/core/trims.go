@@ -3,7 +3,6 @@ package core
 import (
 	"context"
 	"errors"
-	"math"
 	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -39,9 +38,6 @@ func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error 
 // subscriptionsHold returns what a retention must leave to the named subscriptions.
 func (c *Core) subscriptionsHold(ctx context.Context, state facts.State) trim.Hold {
 	expected := fleet.Subscriptions(state.Roster, c.seats.Load().Cores, c.restores())
-	if len(expected) == 0 {
-		return trim.Hold{Floor: math.MaxUint64}
-	}
 	floor, names := c.surveyCores(ctx, true, c.node.Address()).FirstNeeded(expected, max(state.TrimPoint(), 1))
 	return trim.Hold{Floor: floor, Names: names}
 }
