@@ -1,4 +1,4 @@
-# Five more ways past a named worker (L8)
+# More ways past a named worker (L8)
 
 **Found by** an independent test of the cores, by a model. All are gaps in [the one judge](2852-one-judge-of-what-subscriptions-need.md).
 
@@ -25,3 +25,6 @@ My first form of the fourth was a map by name, which had no bound in a report of
 `TestARetentionWaitsForAWorkerThatHasOnlyReadAtItsStandby`, `TestARetentionWaitsForADepotThatHasNotReportedSinceARestore`.
 
 **Cost.** A retention surveys the fleet even if no name is expected. After a restore, `trim` asks about every depot that has not reported. A depot of v0.4.0 gives neither new figure.
+
+**A sixth.** The same test then found that one report in a worker's death showed neither that worker nor `short`: `Describe` counted the workers, and then dropped the dead one.
+It now drops first, as `await`'s `Standing` does. Test: `TestEveryStatusShowsADeadWorkerOrMissesIt`.

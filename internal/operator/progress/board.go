@@ -307,12 +307,12 @@ func (s Stream) undoneFrom(at Position) uint64 {
 func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	now := b.lock()
 	defer b.mu.Unlock()
+	b.prune(now) // A worker that is no longer shown must not be counted.
 	short := map[string]bool{}
 	for name, c := range b.crews {
 		workers := b.count(now, name)
 		short[name] = c.Most > 1 && workers < c.Most || workers > 0 && c.vacant
 	}
-	b.prune(now)
 	s.LagSeconds = known.Silence.Seconds()
 	byName, shown, needed := map[string]*v1.Progress{}, map[Subscriber]bool{}, b.needed(now, known)
 	for _, r := range b.readers {

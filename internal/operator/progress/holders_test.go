@@ -82,6 +82,23 @@ func TestANameNeedsWhatItsSlowestWorkerDoesWhicheverIsShown(t *testing.T) {
 	}
 }
 
+func TestEveryStatusShowsADeadWorkerOrMissesIt(t *testing.T) {
+	run(t, func(r *rig) {
+		twin := ada
+		twin.Instance = 2
+		r.Open(ada, Position{Index: 1})
+		dead := r.Open(twin, Position{Index: 1})
+		r.flow(time.Second, func() { r.Report(twin, Position{Index: 1}) }, func() { r.Report(ada, Position{Index: 1}) })
+		dead.Close()
+		r.flow(3*MissedAfter, func() {
+			r.Report(ada, Position{Index: r.last + 1})
+			if p := r.status(0).GetProgress()[0]; p.GetNeededIndex() > 1 && !p.GetShort() {
+				t.Fatal(p)
+			}
+		})
+	})
+}
+
 func TestAPositionWithoutAnEpochHasThatOfWhatWasHandedOver(t *testing.T) {
 	run(t, func(r *rig) {
 		reader, handed := r.Open(ada, Position{Index: 5}), block(5)
