@@ -301,7 +301,10 @@ func TestATrimAsksAboutAWorkerThatItsDepotHasForgotten(t *testing.T) {
 		// The depot has no data folder, so its first report shows the worker that is back, and no other.
 		back := c.startDepot("depot", "")
 		go func() {
-			for range back.Named("dispatch").Subscribe(c.ctx, tidewater.From(4)) {
+			for command, err := range back.Named("dispatch").Subscribe(c.ctx, tidewater.From(4)) {
+				if err == nil {
+					t.Errorf("it got index %d", command.Index)
+				}
 			}
 		}()
 		time.Sleep(time.Second)
