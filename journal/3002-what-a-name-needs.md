@@ -28,3 +28,6 @@ My first form of the fourth was a map by name, which had no bound in a report of
 
 **A sixth.** The same test then found that one report in a worker's death showed neither that worker nor `short`: `Describe` counted the workers, and then dropped the dead one.
 It now drops first, as `await`'s `Standing` does. Test: `TestEveryStatusShowsADeadWorkerOrMissesIt`.
+
+**The third, at a core.** A core keeps its workers' count only in the roster, and answered a survey before it had read that. Its board now claims no place until then.
+Test: `TestACoreThatHasJustStartedClaimsNoPlaceForItsWorkers`.

@@ -84,6 +84,7 @@ func (v *View) recordOwn(ctx context.Context) {
 		}
 		if current {
 			v.followRoster(forgotten)
+			board.SetUninformed(false)
 			_ = v.enrolOwn(ctx, forgotten) // the next round finds what did not get through
 		}
 		rest, cancel := context.WithTimeout(ctx, pollEvery/4)

@@ -125,6 +125,7 @@ func NewView(n *node.Node, config ViewConfig) *View {
 	v.inherit()
 	v.SetCores(Cores{})
 	n.Handle(node.Fleet, v.serve)
+	v.config.Progress.SetUninformed(true) // until recordOwn has the roster
 	n.Describe(v.describe)
 	v.mount()
 	v.mountAwait()

@@ -65,6 +65,8 @@ type Board struct {
 	// crews has a record of each name that is missed, and crowded says that a name found no room there.
 	crews   map[string]*crew
 	crowded bool
+	// uninformed is as in SetUninformed.
+	uninformed bool
 	// lastMoment is the last that was given out.
 	lastMoment time.Duration
 	// known says when the node learned of each index, up to next.

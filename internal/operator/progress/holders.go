@@ -69,7 +69,11 @@ func (b *Board) needed(now time.Duration, known Stream) map[string]*uint64 {
 		if !b.counts(now, r) {
 			continue
 		}
-		if index, least := r.needs(now, known), first[r.who.Name]; least == nil || index < *least {
+		index := r.needs(now, known)
+		if b.uninformed {
+			index = 0
+		}
+		if least := first[r.who.Name]; least == nil || index < *least {
 			first[r.who.Name] = &index
 		}
 	}

@@ -10,8 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -315,6 +320,27 @@ func TestATrimAsksAboutAWorkerThatItsDepotHasForgotten(t *testing.T) {
 				t.Fatalf("a trim gives %v", err)
 			}
 			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestACoreThatHasJustStartedClaimsNoPlaceForItsWorkers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		first, second := c.startDispatcher(c.subscriber(c.addresses[0]).Reader), c.startDispatcher(c.subscriber(c.addresses[0]).Reader)
+		time.Sleep(enrolment)
+		second.stop()
+		c.submitApart(c.dial(), 3)
+		first.stop()
+		c.stop(0, 1, 2)
+
+		c.start(0) // Alone, it cannot know that its roster is current.
+		app := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "app"), c.net, identity.Core)
+		_, err := tidewaterv1connect.NewSubscribeServiceClient(app, "https://"+c.addresses[0]).Report(c.ctx,
+			connect.NewRequest(&v1.ReportRequest{Subscriber: &v1.Subscriber{Name: "dispatch", Instance: 1}, NextIndex: 4}))
+		c.must(err)
+		if p := c.cores[0].Status().GetProgress()[0]; p.GetNeededIndex() > 1 && !p.GetShort() {
+			t.Errorf("the name stands at %v", p)
 		}
 	})
 }
