@@ -23,7 +23,7 @@ type SubscriberConfig struct {
 	// addresses or more, it learns of new cores from a core that it reads. With one,
 	// it reads no other node, but asks a core every 10 s whether that one is revoked.
 	Addresses []string
-	// Cores are host:port of cores that are never read, and asked only whether a node is revoked. Give
+	// Cores are host:port of cores that are never read, and asked only whether to believe a node. Give
 	// them beside a single address: a node that was stolen before the first call names no honest core.
 	Cores []string
 	// Logger is told when a node fails, stalls or is cut off. It defaults to none.
@@ -74,6 +74,7 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 		at, err := readIndex(ctx)
 		return at.NextEpoch, err
 	}
+	remote.LearnFormat = current.FormatLearner(life, credentials, network, remote.References)
 	return &Subscriber{Reader: Reader{source: remote, readIndex: readIndex, snapshots: remote, cluster: credentials.Cluster()}, end: end}, nil
 }
 

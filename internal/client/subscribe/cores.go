@@ -28,8 +28,10 @@ func (r *Remote) nodes() []string {
 }
 
 // Addresses returns those of the given nodes and the learned cores.
-func (r *Remote) Addresses() (addresses []string) {
-	for _, url := range r.nodes() {
+func (r *Remote) Addresses() []string { return addressesOf(r.nodes()) }
+
+func addressesOf(urls []string) (addresses []string) {
+	for _, url := range urls {
 		addresses = append(addresses, strings.TrimPrefix(url, "https://"))
 	}
 	return addresses

@@ -1,7 +1,8 @@
 package subscribe
 
 // A receiver is not trusted, so its verdict counts only as far as a tick that a core has signed bears it out.
-// One of v0.4.0 shows none. Its word is taken only by a reader that has not heard of format 6, which ends that release.
+// One of v0.4.0 shows none. Its word is taken only by a reader that has not heard of format 6, which ends that release,
+// or has since heard from a core that a restore has gone back to before it.
 
 import (
 	"context"
@@ -12,11 +13,13 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-var errUnproved = errors.New("it refuses the position, and shows no word of a core for that")
+var errUnproved = errors.New("it refuses the position, and shows no word of a core for that; " +
+	"if the cluster has gone back to v0.4.0, let this reader reach a core, or restart it")
 
 // IsVerdict reports whether an error says that commands are trimmed, lost or undone.
 func IsVerdict(err error) bool { return isGone(err) || isA[*EpochError](err) }
@@ -59,6 +62,7 @@ func (c *remoteCursor) borneOut(ctx context.Context, at Position, claim, err err
 	case errors.Is(claim, ErrBadProof):
 		c.noteObjector()
 	case epoch == 0:
+		c.formatInDoubt.Raise()
 	case isA[*EpochError](claim):
 		return c.undoneBy(ctx, tick, at)
 	case epoch < at.Epoch:
@@ -68,6 +72,21 @@ func (c *remoteCursor) borneOut(ctx context.Context, at Position, claim, err err
 		return &LostError{Index: at.Index, Next: tick.Lost.Next}
 	}
 	return nil
+}
+
+// checkFormat runs by itself, so that cores out of reach keep no reader from its next node.
+func (r *Remote) checkFormat() {
+	for {
+		select {
+		case <-r.formatInDoubt:
+			ctx, cancel := context.WithTimeout(r.Life, stream.Promise)
+			r.LearnFormat(ctx)
+			cancel()
+			_ = wake.After(r.Life, stream.Promise/2) // the select looks at Life
+		case <-r.Life.Done():
+			return
+		}
+	}
 }
 
 func (c *remoteCursor) noteObjector() {

@@ -13,7 +13,7 @@ import (
 // maxReferences has room for a second address of each core.
 const maxReferences = 2 * record.MaxCores
 
-// references are the cores that a reader's node has named. They are asked whether it is revoked, and never read.
+// references are the cores that a reader's node has named. They are asked whether to believe it, and never read.
 // The node may be stolen later, so nothing that it says displaces those that it named first, or the one that answered last.
 type references struct {
 	mu            sync.Mutex // guards the fields below
@@ -35,6 +35,15 @@ func (r *references) learn(addresses []string, teller string) {
 		r.first = urls
 	}
 	r.latest, r.teller = urls, teller
+}
+
+// References returns the addresses of the cores that were given or named as such.
+func (r *Remote) References() []string {
+	r.references.mu.Lock()
+	defer r.references.mu.Unlock()
+	urls := slices.Concat(r.references.first, r.references.latest)
+	slices.Sort(urls)
+	return addressesOf(slices.Compact(urls))
 }
 
 // consult asks one after another, until a core other than the node itself has answered. It

@@ -16,6 +16,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/stream"
@@ -45,6 +46,8 @@ type Remote struct {
 	Life context.Context
 	// PresentEpoch asks the cores for the epoch that they are in. It may be nil.
 	PresentEpoch func(context.Context) (uint64, error)
+	// LearnFormat has the cores at References tell Credentials which format is in force. It may be nil.
+	LearnFormat func(context.Context)
 
 	asked atomic.Uint32 // counts the calls of NewestSnapshot
 	// serving is a call that works just now, or nil.
@@ -53,6 +56,8 @@ type Remote struct {
 	polling    sync.Once
 	informed   chan struct{} // closed after the first poll
 	references references
+	// formatInDoubt is raised when a receiver answers as one of v0.4.0 would.
+	formatInDoubt wake.Signal
 
 	mu sync.Mutex // guards known
 	// known is nil, or URLs followed by the cores that were learned. It is replaced, never changed.
@@ -333,11 +338,11 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.staysFull(err) {
 		return fmt.Errorf("subscribe at %s: %w: %w", c.nodes()[c.node], ErrTooMany, err)
 	}
-	expired := errors.Is(err, identity.ErrExpired)
-	if c.failures < len(c.nodes()) || (expired && !errors.Is(c.doubt, identity.ErrExpired)) {
+	lasting := lastingCause(err)
+	if c.failures < len(c.nodes()) || (lasting != nil && !errors.Is(c.doubt, lasting)) {
 		c.warn(at, err)
 	}
-	if expired {
+	if lasting != nil {
 		c.doubt = err
 	}
 	c.adjustPatience(err)
@@ -349,6 +354,16 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	case <-time.After(min(time.Duration(c.failures)*stream.Promise/100, stream.Promise/4)):
 	case <-ctx.Done():
 	case <-c.Life.Done():
+	}
+	return nil
+}
+
+// lastingCause returns the kind of a failure that may need an operator, or nil. That is logged even late in an outage.
+func lastingCause(failure error) error {
+	for _, cause := range []error{identity.ErrExpired, errUnproved} {
+		if errors.Is(failure, cause) {
+			return cause
+		}
 	}
 	return nil
 }

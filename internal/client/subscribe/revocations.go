@@ -12,8 +12,11 @@ import (
 // AwaitRevocations waits until the nodes have had their first chance to tell which of them is revoked.
 func (r *Remote) AwaitRevocations(ctx context.Context) error {
 	r.polling.Do(func() {
-		r.informed = make(chan struct{})
+		r.informed, r.formatInDoubt = make(chan struct{}), wake.New()
 		go r.pollRevocations()
+		if r.LearnFormat != nil {
+			go r.checkFormat()
+		}
 	})
 	select {
 	case <-r.informed:

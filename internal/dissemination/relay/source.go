@@ -95,6 +95,8 @@ type source struct {
 	wasLive bool
 	// clockLead is how far the fastest core's clock is ahead of this one's.
 	clockLead time.Duration
+	// remindedOf is the highest stamp that a neighbor has sent.
+	remindedOf uint64
 }
 
 type blockSize struct {

@@ -25,6 +25,7 @@ func (r *Relay) isNews(t stream.Tick) bool {
 func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 	if s := r.source; s != nil {
 		s.clockLead = max(s.clockLead, time.Until(time.Unix(0, int64(t.Stamp))))
+		s.remindedOf = max(s.remindedOf, t.Stamp)
 	} else if t.Stamp > r.tick.Stamp && r.tick.Format <= stream.Latest {
 		r.offer.hear(now, t)
 		if r.hearLoss(t.Lost); t.Lost != (stream.Indexes{}) {
@@ -57,8 +58,10 @@ func (r *Relay) remind(l *link, stamp uint64) {
 func (s *source) tick(now time.Duration) {
 	r := s.relay
 	stamp := max(uint64(time.Now().Add(s.clockLead).UnixNano()), r.tick.Stamp+1)
-	if r.offerLags() { // Only the highest stamp spreads, and the other cores' ticks have the catalog.
-		stamp = r.tick.Stamp + 1
+	if r.offerLags() {
+		// The other cores' ticks have the catalog, so their next must outrank this one, whatever the clocks say.
+		// Yet a receiver may hear no other core. So it passes their last, and goes on at half their pace.
+		stamp = max(r.tick.Stamp+uint64(now-r.rivals.tickedAt)/2, s.remindedOf) + 1
 	}
 	r.takeTick(now, stream.SignTick(r.credentials().StreamSigner(), stream.Tick{
 		Epoch: r.epoch, Last: r.head, NextIndex: max(r.nextIndex, 1), Stamp: stamp, Branch: r.branch,

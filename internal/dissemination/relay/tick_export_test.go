@@ -25,3 +25,10 @@ func (r *Relay) LastTick() stream.Tick {
 	defer r.unlock()
 	return r.tick
 }
+
+// Remind hands the relay a tick, as a neighbor would.
+func (r *Relay) Remind(t stream.Tick) {
+	now := r.lock()
+	defer r.unlock()
+	r.receiveTick(now, t)
+}
