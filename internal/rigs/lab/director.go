@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
@@ -78,11 +79,19 @@ func (d *director) direct(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, profiler.Set(false)) }()
 	d.warm = true
 	d.inform(ctx, d.nodes...)
+	if d.afterSnapshot {
+		if err := d.awaitSnapshot(ctx, end.Add(DrainTime/2)); err != nil {
+			return err
+		}
+	}
 	for now := time.Now(); now.Before(end); now = time.Now() {
 		next := d.undoDue(ctx, now, end)
 		if err := wake.After(ctx, time.Until(d.fireDue(ctx, now, next, end))); err != nil {
 			return err
 		}
+	}
+	if d.afterSnapshot {
+		d.fireDue(ctx, time.Now(), end, end)
 	}
 	for _, f := range d.waiting {
 		d.tell("the %s event at %v never fired: there was no leader", d.Scenario.Events[f.Event].Do, f.At)
@@ -90,6 +99,24 @@ func (d *director) direct(ctx context.Context) (err error) {
 	d.ended = true
 	d.inform(ctx, d.nodes...)
 	d.undoDue(ctx, end, end)
+	return nil
+}
+
+// awaitSnapshot returns once all cores have a snapshot, and its publisher knows.
+func (d *director) awaitSnapshot(ctx context.Context, deadline time.Time) error {
+	for _, n := range d.nodes {
+		if n.spec.Member.Kind != scenario.Core && n.spec.Operator == "" {
+			continue
+		}
+		for r := n.report.Load(); r == nil || !r.Published; r = n.report.Load() {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("%s knows of no snapshot", n.spec.Member.Name)
+			}
+			if err := wake.After(ctx, phasePoll); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

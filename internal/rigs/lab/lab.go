@@ -58,6 +58,9 @@ type Config struct {
 	KeepLogs bool
 	// Profile names the nodes to profile from the end of the warm-up.
 	Profile []string
+
+	// afterSnapshot has the events wait until a snapshot is published, if need be beyond the load's end.
+	afterSnapshot bool
 }
 
 // run is the state of one Run.

@@ -299,15 +299,22 @@ func TestARunThatCannotWorkSaysWhy(t *testing.T) {
 }
 
 func TestDepotsEndInOneStateWithOrWithoutASnapshot(t *testing.T) {
-	processtest.Parallel(t, processtest.LargeCluster)
-	cfg := configure(t, lightLoad+`
+	t.Parallel()
+	// In the second case the first snapshot comes after the join is due, as it may on a busy machine.
+	for _, every := range []string{"500ms", "5s"} {
+		t.Run(every, func(t *testing.T) {
+			processtest.Parallel(t, processtest.LargeCluster)
+			cfg := configure(t, lightLoad+`
 duration: 4s
-snapshots: {mib: 1, every: 500ms, trim: true}
+snapshots: {mib: 1, every: `+every+`, trim: true}
 events: [{at: 3s, do: join, count: 2}]`)
-	if _, err := Run(t.Context(), cfg); err != nil {
-		t.Fatal(err)
-	}
-	if s := judge(t, cfg, cfg.Out).Snapshots; s.Published == 0 || s.Loaded < 2 {
-		t.Errorf("got %+v", s)
+			cfg.afterSnapshot = true
+			if _, err := Run(t.Context(), cfg); err != nil {
+				t.Fatal(err)
+			}
+			if s := judge(t, cfg, cfg.Out).Snapshots; s.Published == 0 || s.Loaded < 2 {
+				t.Errorf("got %+v", s)
+			}
+		})
 	}
 }

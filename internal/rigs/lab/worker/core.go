@@ -78,7 +78,7 @@ func (s *coreServer) obey(o Order) {
 }
 
 func (s *coreServer) save(status *v1.NodeStatus, r *Report) error {
-	r.Reached = status.GetLastIndex()
+	r.Reached, r.Published = status.GetLastIndex(), r.Published || status.GetSnapshotIndex() > 0
 	_, err := s.log.Flush()
 	return err
 }

@@ -34,6 +34,7 @@ type application struct {
 	waitingSince time.Time
 	order        atomic.Pointer[Order]
 	echo         atomic.Pointer[string]
+	published    atomic.Bool
 	failed       chan error
 }
 
@@ -137,7 +138,7 @@ func (a *application) save(_ *v1.NodeStatus, r *Report) error {
 		a.stored = state
 		err = binary.Write(io.NewOffsetWriter(a.position, 0), binary.LittleEndian, state)
 	}
-	r.Reached = a.stored.Next - 1
+	r.Reached, r.Published = a.stored.Next-1, a.published.Load()
 	if echo := a.echo.Load(); echo != nil {
 		r.Echo = *echo
 	}

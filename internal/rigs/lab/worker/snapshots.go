@@ -97,6 +97,7 @@ func (a *application) publish(ctx context.Context, env environment) error {
 		}
 		count++
 		a.log.Published(state, time.Since(began))
+		a.published.Store(true)
 		for _, core := range env.Cores {
 			if a.snapshots.Trim {
 				go trim(ctx, cores, core, state.Next, env)

@@ -80,6 +80,8 @@ type Report struct {
 	// Leader and Ballot are a core's view.
 	Leader string
 	Ballot uint64
+	// Published says that a core has a snapshot, or that the application has had one acknowledged.
+	Published bool
 }
 
 // server is a core, or a receiver with its application.
