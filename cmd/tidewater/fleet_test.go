@@ -26,7 +26,7 @@ import (
 // background runs the program until the test ends.
 func background(t *testing.T, args ...string) *exec.Cmd {
 	t.Helper()
-	command := program(t, args...)
+	command := daemon(t, args...)
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -64,9 +64,11 @@ func TestFleetStatusFindsEveryStaleDepot(t *testing.T) {
 	await(false, `(?s)2 expected, 2 ready.*receiver-1 +billing +1 +2 +0 `)
 
 	// Each fault is on a depot of its own, so that they can be waited for together.
+	// A stopped application counts as lagging for only 30 s, so it comes last.
+	behindNAT := background(t, append(slices.Clip(d.nodes[4].Argv[1:]), "--listen", "127.0.0.1:0", "--advertise", "127.0.0.1:1", "--data-dir", t.TempDir())...)
+	await(true, `receiver-2: 2 processes run under this name`)
 	sendSignal(t, app.Process.Pid, syscall.SIGSTOP)
 	succeeds(t, "", "submit", "--dir", dir, "c", "d", "e")
-	behindNAT := background(t, append(slices.Clip(d.nodes[4].Argv[1:]), "--listen", "127.0.0.1:0", "--advertise", "127.0.0.1:1", "--data-dir", t.TempDir())...)
 	await(true, `(?s)1 duplicate, 1 lagging.*receiver-1 +billing +1 +2 +3 +\S+ +application.*receiver-2: 2 processes run under this name`)
 	sendSignal(t, d.nodes[4].PID, syscall.SIGKILL)
 	await(true, `(?s)receiver-1 +\S+ +unattended.*receiver-2 +127.0.0.1:1 +ready.*"billing" has stopped answering`)
@@ -198,13 +200,17 @@ func checkAlertsUseRealMetrics(t *testing.T, dir string, nodes ...devcluster.Nod
 	client := transport.HTTPClient(must(identity.Load(devcluster.CredentialsFile(dir, devcluster.Operator)))(t), nil, identity.Core, identity.Receiver)
 	defer client.CloseIdleConnections()
 	var served string
-	for _, n := range nodes {
-		response, err := client.Get(n.API + "/metrics")
-		if err != nil {
-			t.Fatal(err)
+	// Status shows the archive as soon as any core knows of it, which need not be one of these.
+	for ctx := testContext(t); !strings.Contains(served, "tidewater_archive_") && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		served = ""
+		for _, n := range nodes {
+			response, err := client.Get(n.API + "/metrics")
+			if err != nil {
+				t.Fatal(err)
+			}
+			served += string(must(io.ReadAll(response.Body))(t))
+			_ = response.Body.Close()
 		}
-		served += string(must(io.ReadAll(response.Body))(t))
-		_ = response.Body.Close()
 	}
 	for _, name := range regexp.MustCompile(`tidewater_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))(t)), -1) {
 		if !strings.Contains(served, "# TYPE "+name+" ") {

@@ -25,7 +25,7 @@ import (
 // the nodes that tests start run under the race detector whenever the tests do.
 const asProgram = "TIDEWATER_TEST_AS_PROGRAM"
 
-// testPatience ends a test that hangs. No test asserts a speed.
+// testPatience ends a step that hangs. No test asserts a speed.
 const testPatience = 3 * time.Minute
 
 func TestMain(m *testing.M) {
@@ -56,6 +56,11 @@ func must[T any](v T, err error) func(*testing.T) T {
 
 func program(t *testing.T, args ...string) *exec.Cmd {
 	return exec.CommandContext(testContext(t), must(os.Executable())(t), args...)
+}
+
+// daemon is program for one that is to run until the test ends, however long the test's steps take together.
+func daemon(t *testing.T, args ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), must(os.Executable())(t), args...)
 }
 
 // outcome is how a program ended.
@@ -106,7 +111,7 @@ type devRun struct {
 // startDev returns once the cluster in dir is ready.
 func startDev(t *testing.T, dir string, flags ...string) *devRun {
 	t.Helper()
-	d := &devRun{dir: dir, command: program(t, append([]string{"dev", "--dir", dir}, flags...)...)}
+	d := &devRun{dir: dir, command: daemon(t, append([]string{"dev", "--dir", dir}, flags...)...)}
 	d.command.Cancel = func() error { return d.command.Process.Signal(os.Interrupt) }
 	d.command.Stderr = t.Output()
 	stdout := must(d.command.StdoutPipe())(t)
@@ -118,6 +123,7 @@ func startDev(t *testing.T, dir string, flags ...string) *devRun {
 		checkLogs(t, dir)
 		removeMarks(t, dir)
 	})
+	defer time.AfterFunc(testPatience, func() { _ = d.command.Cancel() }).Stop()
 	if line, err := bufio.NewReader(stdout).ReadString('\n'); !strings.HasPrefix(line, "ready") {
 		t.Fatalf("dev printed %q, and then: %v", line, err)
 	}
