@@ -30,6 +30,7 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 		return
 	}
 	defer client.Close()
+	longWait := patience / 2 // until one is acknowledged, so that a slow machine too has a snapshot to check
 	for w.pace(upTo(random, 1500*time.Millisecond)) {
 		state := make([]byte, 8+random.IntN(1<<(10+random.IntN(12))))
 		for i := range state {
@@ -40,7 +41,7 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 		if p.Index == 0 {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(w.ctx, pick(random, []time.Duration{30 * time.Millisecond, 3 * time.Second, 3 * time.Second}))
+		ctx, cancel := context.WithTimeout(w.ctx, pick(random, []time.Duration{30 * time.Millisecond, longWait, longWait}))
 		if random.IntN(2) == 0 {
 			p.Core = pick(random, w.cores)
 			w.putSnapshot(ctx, random, &p, epoch, state)
@@ -52,7 +53,9 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 			w.trouble("a snapshot at the acknowledged index %d was refused: %v", p.Index, err)
 		}
 		cancel()
-		p.Return = now()
+		if p.Return = now(); p.Outcome == history.Committed {
+			longWait = 3 * time.Second
+		}
 		w.write(func(h *history.History) { h.Publications = append(h.Publications, p) })
 	}
 }

@@ -1,0 +1,17 @@
+# An audit without processors
+
+**Found by** a run of CI on a busy machine, in which `TestPromisesHoldInAFleet` failed. Its output was not kept.
+
+A model ran it on crowded processors. No run broke a promise of order or durability.
+
+| processors, shared with other work | result |
+| --- | --- |
+| One, two runs | No recovery within 90 s, [as known](607-a-storm-of-handshakes.md) |
+| Three | After 300 s, a core that had lost its disk was at index 97,000 of 120,000 when its 90 s ended, and still moving. One snapshot had been acknowledged |
+| Three, with the fix below | Passed in 463 s, with recoveries of over 80 s. Three snapshots were acknowledged |
+
+**Cause.** Its 22 nodes fill three processors. The load goes by the clock, so a slow run has a longer log, which each empty disk must fetch.
+The limits stay. The test needs four processors that nothing else uses.
+
+**A second way to fail** was close. A run must have a snapshot acknowledged, and each publication got 3 s at most.
+Now those wait for 45 s until one has succeeded.
