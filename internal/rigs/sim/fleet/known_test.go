@@ -101,10 +101,13 @@ func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 	expectLateDraw(t, "Receivers on busy machines are late", 701205, 701205)
 }
 
+// longestWaitForLarge is the longest known wait for commands of 1 MiB, in ms.
+const longestWaitForLarge = 3938
+
 // Each seed draws other arrivals. Only those that leave less than a quarter of the promise to spare may be late.
 func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 	t.Parallel()
-	const runs, mostLate, longestWait = 30, 6, 3938
+	const runs, mostLate = 30, 6
 	text, options := fleet.Wide(182)
 	s := parse(t, text)
 	options.LateUntil = time.Hour
@@ -115,7 +118,7 @@ func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 			late++
 		}
 		avoidable := r.LatePairs > 0 && fleet.Feasible(s, options) == nil
-		if len(r.Violations) > 0 || r.Delivery.Max > longestWait || avoidable {
+		if len(r.Violations) > 0 || r.Delivery.Max > longestWaitForLarge || avoidable {
 			t.Errorf("with seed %d: %v", s.Seed, r)
 		}
 		s.Seed++
@@ -130,7 +133,8 @@ func TestTheLargestCommandsAreOnTimeOnThinUplinks(t *testing.T) {
 // Its cores take on more lanes in a thin stream than they can feed at the first command of 1 MiB.
 func TestTheFirstLargeCommandInAThinStreamIsOnTime(t *testing.T) {
 	t.Parallel()
-	expectLateDraw(t, "Bursts and very large commands can be late", 800928, 800928)
+	text, options := fleet.Wide(800928)
+	expectLate(t, "Bursts and very large commands can be late", parse(t, text), options, longestWaitForLarge)
 }
 
 // Of the hundred receivers that can be dialed, eighty die.
@@ -146,6 +150,8 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	text, options := fleet.Chaos(192)
 	s := parse(t, text)
 	s.Seed, s.Events = 1, slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Tune })
+	expectOnTime(t, s, options)
+	s.Seed = 2039
 	expectOnTime(t, s, options)
 	s.Seed = 2184 // about one seed in thirty is late
 	expectLate(t, "A hostile receiver can slow others down", s, options, 7000)
@@ -182,8 +188,11 @@ func onSharedHosts(s *scenario.Scenario, processors float64) fleet.Options {
 func TestAHerdOnNearlyFullLinesIsOnTime(t *testing.T) {
 	t.Parallel()
 	s := shortened(t, "fleet-herd", 160, 9*time.Second)
-	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 56, 0, 144
-	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, onSharedHosts(s, 2.2), 2600)
+	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 44, 0, 144
+	options := onSharedHosts(s, 2.2)
+	expectOnTime(t, s, options)
+	s.Seed = 56
+	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, options, 2600)
 }
 
 // With 2.2 processors for each host, the worst wait is 0.7 s.
