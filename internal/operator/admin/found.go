@@ -274,7 +274,7 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 		theirs := a.wanted()
 		draft = draft.WithFounders(a.charter())
 		if theirs.Origin != wanted.Origin && a.charter().AmendedAs(draft).Origin() != wanted.Origin {
-			return fmt.Errorf("%s and %s were not restored from the same backup: their logs go on at index %d of epoch %d, and at %d of %d",
+			return fmt.Errorf("%s and %s were not restored from the same backup by the same release: their logs go on at index %d of epoch %d, and at %d of %d",
 				Plain(waiting[0].GetName()), Plain(a.GetName()), wanted.Origin.FirstIndex, wanted.Origin.Parent, theirs.Origin.FirstIndex, theirs.Origin.Parent)
 		}
 		wanted.Rank, addresses = max(wanted.Rank, theirs.Rank), append(addresses, a.at)
