@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 
 	"connectrpc.com/connect"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
@@ -45,7 +47,7 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	if len(report.Archives) == 0 {
 		err = trim()
 	} else {
-		err = remote.New(ctx, client.Credentials, nil, cluster.cores).ConfirmDuring(ctx, c.Before, s3.OrFolder, trim)
+		err = remote.New(ctx, client.Credentials, nil, cluster.cores).ConfirmDuring(ctx, c.Before, s3.OrFolder, saySlow, trim)
 	}
 	if err != nil {
 		return err
@@ -57,6 +59,10 @@ func (c *trimCommand) Run(ctx context.Context) error {
 		fmt.Println("the trim is decided, and each of the other cores makes it when it has caught up")
 	}
 	return nil
+}
+
+func saySlow(a *v1.Archive) {
+	fmt.Fprintf(os.Stderr, "waiting for a look at the archive %s: %s is slow to answer\n", a.GetName(), a.GetLocation())
 }
 
 // confirm says whom the trim strands and whose leftovers it takes, and asks whether to go on.

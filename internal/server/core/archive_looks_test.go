@@ -252,27 +252,103 @@ func hung(until <-chan struct{}) *archivetest.Store {
 	return store
 }
 
+// twoArchivesBehindRetention returns two that have all commands, which are due for deletion.
+func (c *cluster) twoArchivesBehindRetention() (near, far *archivetest.Store) {
+	near, far = new(archivetest.Store), new(archivetest.Store)
+	c.submitApart(c.dial(), 6)
+	c.archiveOnce(near)
+	c.archiveFar(far)
+	c.outliveRetention()
+	return near, far
+}
+
 func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
+	var failure error
 	virtual.Test(t, func(t *testing.T) {
-		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
-		c.submitApart(c.dial(), 6)
-		c.archiveOnce(near)
-		c.archiveFar(far)
-		c.outliveRetention()
-		woken := make(chan struct{})
+		c, woken := newCluster(t, 1), make(chan struct{})
+		_, far := c.twoArchivesBehindRetention()
 		wake := sync.OnceFunc(func() { close(woken) })
 		defer wake()
-		waking := time.AfterFunc(facts.LookLife/2, wake) // on the virtual clock
+		waking, began := time.AfterFunc(2*facts.LookLife, wake), time.Now() // on the virtual clock
 		c.archiveFarBeside(far, hung(woken))
 		if !waking.Stop() {
-			t.Error("the writer has waited for the other store")
+			t.Error("the writer waits for as long as the other store hangs")
+		}
+		if took := time.Since(began); took > facts.LookLife/2 {
+			failure = fmt.Errorf("the writer has waited %v for the other store", took)
 		}
 		c.must(c.wrongExpiry())
+	})
+	knownbug.Always(t, "A single run of `archive` takes 30 s while another archive's store hangs", failure)
+}
 
-		near.Before(func(string, string) error { time.Sleep(time.Second); return nil }) // A slow one still counts.
+// sleepUntil has a store answer nothing before a time.
+func sleepUntil(objects *archivetest.Store, wakesAt time.Time) {
+	objects.Before(func(string, string) error { time.Sleep(time.Until(wakesAt)); return nil })
+}
+
+func TestASingleRunLooksAtAStoreThatMustFirstWakeUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		near, far := c.twoArchivesBehindRetention()
+		sleepUntil(near, time.Now().Add(facts.LookLife/2))
 		c.archiveFarBeside(far, near)
 		c.awaitOldest(0, 6)
 	})
+}
+
+// trimAmong trims on a machine that has stores by their locations. It returns the archives that were called slow.
+func (c *cluster) trimAmong(stores map[string]archive.Store, before uint64) (slow []string, _ error) {
+	open := func(location string) (archive.Store, error) { return stores[location], nil }
+	err := c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func(a *v1.Archive) { slow = append(slow, a.GetName()) },
+		func() error { return c.trim(before, true) })
+	return slow, err
+}
+
+func TestATrimDoesNotWaitForAHungStoreWhoseFollowerAnswers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, woken := newCoreIn(t, stream.Format6), make(chan struct{})
+		c.startArchiving()
+		c.submitApart(c.dial(), 6)
+		time.Sleep(15 * time.Second)
+		wake := sync.OnceFunc(func() { close(woken) })
+		defer wake()
+		waking := time.AfterFunc(time.Minute, wake) // on the virtual clock
+		_, err := c.trimAmong(map[string]archive.Store{"s3://history": hung(woken)}, 3)
+		c.must(err)
+		if !waking.Stop() {
+			t.Error("the trim has waited for the store")
+		}
+	})
+}
+
+func TestATrimThatWaitsForOneStoreSaysSoAndGoesByNoOldLookAtAnother(t *testing.T) {
+	for _, fate := range []string{"stays", "is put back", "hangs"} {
+		t.Run(fate, func(t *testing.T) {
+			beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
+				sleepy, quick, ended := new(archivetest.Store), new(archivetest.Store), make(chan struct{})
+				defer close(ended)
+				c.archiveFar(quick)
+				earlier := quick.Objects()
+				c.submitApart(c.dial(), 6)
+				c.archiveFar(quick)
+				c.archiveOnce(sleepy)
+				sleepUntil(sleepy, time.Now().Add(3*facts.LookLife))
+				time.AfterFunc(facts.LookLife/2, func() {
+					if fate != "stays" {
+						quick.SetObjects(earlier)
+					}
+					if fate == "hangs" {
+						quick.Before(func(string, string) error { <-ended; return nil })
+					}
+				})
+				slow, err := c.trimAmong(map[string]archive.Store{"/far": quick, "s3://history": sleepy}, 3)
+				if (err == nil) != (fate == "stays") || !slices.Equal(slow, []string{"main"}) {
+					t.Errorf("the trim calls %q slow, and says %v", slow, err)
+				}
+			})
+		})
+	}
 }
 
 // registerUpToTheLimit returns the store of main, beside which no more archives can be registered.

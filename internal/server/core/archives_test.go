@@ -515,7 +515,8 @@ func deleteObjects(objects *archivetest.Store, part string) {
 // trimBeside trims as the command line does on a machine where the registered location leads to a store.
 func (c *cluster) trimBeside(objects archive.Store, before uint64) error {
 	open := func(string) (archive.Store, error) { return objects, nil }
-	return c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func() error { return c.trim(before, true) })
+	return c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func(*v1.Archive) {},
+		func() error { return c.trim(before, true) })
 }
 
 func TestTheCoresDeleteNothingThatAnArchiveHasLostSinceItsReport(t *testing.T) {

@@ -68,6 +68,21 @@ func (s *session) isNew(ctx context.Context) (bool, error) {
 	return err == nil && !standing.Reported, err
 }
 
+// markIfEmpty marks a store as a new archive, unless it has something under some names. Whoever has emptied it may
+// have left the last archive's mark, as 'rm *' does. In a file system an empty folder counts, since a copy may begin with those.
+func markIfEmpty(ctx context.Context, store Store, names []string) error {
+	for _, name := range names {
+		bucket, is := store.(Bucket)
+		if !is {
+			return nil
+		}
+		if found, err := bucket.HasObjects(ctx, name); found || err != nil {
+			return err
+		}
+	}
+	return put(ctx, store, newMark, []byte(newText))
+}
+
 func (s *session) hasNewMark(ctx context.Context) (bool, error) {
 	content, err := get(ctx, s.store, newMark, nil)
 	if errors.Is(err, fs.ErrNotExist) {

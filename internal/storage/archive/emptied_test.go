@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
+	"os"
+	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
@@ -141,6 +146,79 @@ func TestAFirstWriterThatIsKilledLeavesANewArchive(t *testing.T) {
 		if mark := b.store.Objects()[".new"]; len(mark) > 0 {
 			t.Fatalf("after %d calls, an archive with blocks says %q", calls, mark)
 		}
+	}
+}
+
+// ghostly is a store that goes on listing the folders of objects that it once had.
+type ghostly struct {
+	*archivetest.Store
+	former *archivetest.Store
+}
+
+func (g ghostly) List(ctx context.Context, folder string) iter.Seq2[string, error] {
+	objects := map[string][]byte{}
+	maps.Copy(objects, g.Objects())
+	for name := range g.former.Objects() {
+		if parent := path.Dir(name); parent != folder && parent != "." {
+			objects[name] = []byte{}
+		}
+	}
+	both := new(archivetest.Store)
+	both.SetObjects(objects)
+	return both.List(ctx, folder)
+}
+
+func (g ghostly) HasObjects(_ context.Context, name string) (bool, error) {
+	return hasAny(g.Objects(), "^"+name+"(/|$)"), nil
+}
+
+func TestANewArchiveBeginsInABucketThatListsEmptiedFolders(t *testing.T) {
+	b := newTrimmedBed(t, false, 9)
+	bucket := ghostly{new(archivetest.Store), b.store}
+	b.store = bucket.Store
+	inBucket := func(w *archive.Writer) { w.Store = bucket }
+	b.store.SetObjects(map[string][]byte{"places/copied": {}})
+	if err := b.writeUnregistered(inBucket); err == nil || !strings.Contains(err.Error(), "lacks the commands 1 to 16") {
+		t.Fatal(err)
+	}
+	b.store.SetObjects(nil)
+	if err := b.writeUnregistered(inBucket); err != nil {
+		t.Fatal(err)
+	}
+	b.hasAllFrom(17)
+}
+
+func TestANewArchiveBeginsInAFolderThatWasEmptiedButForItsDotFiles(t *testing.T) {
+	b, folder := newTrimmedBed(t, false, 9), t.TempDir()
+	inFolder := func(w *archive.Writer) { w.Store = archive.Folder(folder) }
+	for range 2 {
+		if err := b.writeUnregistered(inFolder); err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range must(filepath.Glob(filepath.Join(folder, "[^.]*")))(t) {
+			must(0, os.RemoveAll(name))(t)
+		}
+		if mark := must(os.ReadFile(filepath.Join(folder, ".new")))(t); len(mark) > 0 {
+			t.Fatalf("an archive with blocks says %q", mark)
+		}
+	}
+	must(0, os.Mkdir(filepath.Join(folder, "places"), 0o700))(t) // A copy may begin so.
+	if err := b.writeUnregistered(inFolder); err == nil || !strings.Contains(err.Error(), "lacks the commands 1 to 16") {
+		t.Fatal(err)
+	}
+}
+
+func TestVerifyNoticesThatACopyLacksAllOfAnEpoch(t *testing.T) {
+	for name, lacks := range map[string]string{"the only one": `.`, "an earlier one": `^0+1-\d+`} {
+		t.Run(name, func(t *testing.T) {
+			b := newTrimmedBed(t, lacks != `.`, 9)
+			b.store.SetObjects(cutCopies(b.store.Objects(), lacks)[" "+lacks])
+			var failure error
+			if b.writeUnregistered() == nil && b.verify().Err() == nil && b.history().Oldest.NextIndex > 1 {
+				failure = fmt.Errorf("the writer and verify pass an archive that now begins at %d", b.history().Oldest.NextIndex)
+			}
+			knownbug.Always(t, "`verify` passes a copy of an archive that lacks all of its first epochs", failure)
+		})
 	}
 }
 

@@ -38,8 +38,9 @@ func (f Folder) IsArchive() bool {
 }
 
 // Put implements Store. Without the archive's id the folder may be a bare mount point, where a write would be lost.
+// Only newMark comes before the id.
 func (f Folder) Put(_ context.Context, name string, content io.Reader, _ int64) error {
-	if _, err := os.Stat(f.path(idName)); err != nil {
+	if _, err := os.Stat(f.path(idName)); err != nil && name != newMark {
 		return fmt.Errorf("the archive is no longer there: %w", err)
 	}
 	if err := (vfs.OS{}).MakeDir(filepath.Dir(f.path(name))); err != nil {

@@ -204,8 +204,8 @@ func (w *Writer) create(ctx context.Context) (id string, _ error) {
 	if err == nil && w.Registry != nil {
 		_, err = w.Registry.Admit(ctx, "", Unmarked)
 	}
-	if err == nil && w.Registry != nil && len(names) == 0 {
-		err = w.Store.Create(ctx, newMark, []byte(newText))
+	if err == nil && w.Registry != nil {
+		err = markIfEmpty(ctx, w.Store, names)
 	}
 	if err == nil {
 		err = w.Store.Create(ctx, idName, idObject(rand.Text()))

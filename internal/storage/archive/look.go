@@ -37,23 +37,6 @@ func CheckPlace(ctx context.Context, store Store, id string) error {
 	return err
 }
 
-// Probe fails unless a store answers one request in time. That may outlast the call, as it does on a mount that hangs.
-func Probe(ctx context.Context, store Store, patience time.Duration) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("%s gave no answer in %v", store, patience))
-	defer cancel()
-	answered := make(chan error, 1)
-	go func() {
-		_, err := has(ctx, store, idName)
-		answered <- err
-	}()
-	select {
-	case err := <-answered:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 // answer looks at the store, if the cluster waits for that.
 func (w *Writer) answer(ctx context.Context) error {
 	if w.Registry == nil {

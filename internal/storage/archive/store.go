@@ -29,6 +29,13 @@ type Store interface {
 	String() string
 }
 
+// Bucket is a Store whose server may go on listing a folder that has lost its objects.
+type Bucket interface {
+	Store
+	// HasObjects reports whether a name is that of an object, or of a folder with one at any depth.
+	HasObjects(ctx context.Context, name string) (bool, error)
+}
+
 // maxObjectBytes bounds every object but a snapshot, packed or not. Only a client table of format 4 comes near it.
 const maxObjectBytes = 512 << 20
 

@@ -5,19 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
-	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/storage/archive"
-	"tidewater.example/tidewater/internal/stream"
 )
-
-// askEvery is how often a trim's caller asks for the cores' questions. It waits for writers' answers for answerPatience.
-const askEvery, answerPatience = stream.Promise / 20, 15 * stream.Promise
 
 // Standing implements archive.Registry.
 func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
@@ -50,27 +42,34 @@ func (r *Registry) ConfirmOthers(ctx context.Context, id string) error {
 	defer cancel()
 	registered, unseen := r.Cluster.Archives(ctx)
 	own := slices.IndexFunc(registered, func(a *v1.Archive) bool { return a.GetId() == id })
-	failures := make([]error, len(registered))
-	var looking sync.WaitGroup
+	outcomes := map[*v1.Archive]chan error{}
 	for i, a := range registered {
-		if own < 0 || i == own || a.GetQuestion() == nil {
-			continue
+		if own >= 0 && i != own && a.GetQuestion() != nil {
+			outcome := make(chan error, 1)
+			outcomes[a] = outcome
+			go func() { outcome <- r.confirmOther(ctx, a) }() // On a mount that hangs, this outlasts its context.
 		}
-		looking.Go(func() {
-			if err := r.confirmOther(ctx, a); err != nil {
-				failures[i] = fmt.Errorf("the archive %s, as seen from here: %w", a.GetName(), err)
-			}
-		})
 	}
-	looking.Wait()
-	return errors.Join(unseen, errors.Join(failures...))
+	for a, outcome := range outcomes {
+		select {
+		case err := <-outcome:
+			unseen = errors.Join(unseen, seenFromHere(a, err))
+		case <-ctx.Done():
+			return errors.Join(unseen, seenFromHere(a, ctx.Err()))
+		}
+	}
+	return unseen
+}
+
+func seenFromHere(a *v1.Archive, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("the archive %s, as seen from here: %w", a.GetName(), err)
 }
 
 func (r *Registry) confirmOther(ctx context.Context, a *v1.Archive) error {
 	store, err := r.Open(a.GetLocation())
-	if err == nil {
-		err = archive.Probe(ctx, store, patience)
-	}
 	if err != nil {
 		return err
 	}
@@ -82,58 +81,4 @@ func (r *Registry) confirmOther(ctx context.Context, a *v1.Archive) error {
 		return err
 	}
 	return r.Confirm(ctx, questionFor(a), found)
-}
-
-// ConfirmDuring looks at the registered archives for a trim before an index, and answers for them while that runs.
-// So the trim needs no writer. To the trim's error it adds why it could not look at some.
-func (c *Cluster) ConfirmDuring(ctx context.Context, before uint64, open func(location string) (archive.Store, error),
-	trim func() error,
-) error {
-	head, registered, unseen := c.currentArchives(ctx)
-	var findings []archive.Finding
-	for _, a := range registered {
-		var found archive.Finding
-		store, err := open(a.GetLocation())
-		if err == nil {
-			found, err = archive.Look(ctx, store, a.GetId(), c, before)
-		}
-		if err == nil && head.Last.Format < stream.Format6 && found.NextIndex < min(before, a.GetNextIndex()) {
-			return facts.Lacks(a.GetName(), found.NextIndex).Err() // Cores of v0.4.0 would not ask.
-		}
-		if err == nil {
-			err = archive.CheckPlace(ctx, store, a.GetId())
-		}
-		if err != nil {
-			unseen = errors.Join(unseen, fmt.Errorf("the archive %s, as seen from here: %w", a.GetName(), err))
-			continue
-		}
-		findings = append(findings, found)
-	}
-	ctx, stop := context.WithCancel(ctx)
-	var answering sync.WaitGroup
-	for _, found := range findings {
-		answering.Go(func() { (&Registry{Cluster: c}).keepAnswering(ctx, found) })
-	}
-	due := time.Now().Add(answerPatience)
-	err := trim()
-	for err != nil && strings.Contains(err.Error(), facts.UnseenText) && time.Now().Before(due) {
-		err = trim()
-	}
-	stop()
-	answering.Wait()
-	if err != nil {
-		return errors.Join(err, unseen)
-	}
-	return nil
-}
-
-func (r *Registry) keepAnswering(ctx context.Context, found archive.Finding) {
-	var answered uint64
-	for wake.After(ctx, askEvery) == nil {
-		standing, err := r.Standing(ctx, found.ID)
-		standing.Question.Expiring = 0 // The look may be older than the retentions' question.
-		if q := standing.Question; err == nil && q.AskedIn > answered && r.Confirm(ctx, q, found) == nil {
-			answered = q.AskedIn
-		}
-	}
 }

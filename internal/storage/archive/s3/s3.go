@@ -214,5 +214,26 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[string, erro
 	}
 }
 
+var _ archive.Bucket = (*bucket)(nil)
+
+// HasObjects goes by listings, since SeaweedFS answers a request for a folder as it does one for an empty object.
+func (b *bucket) HasObjects(ctx context.Context, name string) (bool, error) {
+	key := b.key(name)
+	for prefixes := []string{key}; len(prefixes) > 0; prefixes = prefixes[1:] {
+		for entry := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefixes[0]}) {
+			switch {
+			case entry.Err != nil:
+				return false, b.explain(name, entry.Err)
+			case entry.Key != key && !strings.HasPrefix(entry.Key, key+"/"):
+			case !strings.HasSuffix(entry.Key, "/"):
+				return true, nil
+			case entry.Key != prefixes[0]:
+				prefixes = append(prefixes, entry.Key)
+			}
+		}
+	}
+	return false, ctx.Err()
+}
+
 // isNumbered tells the names whose order matters. Servers differ in where they put a folder among names that it begins.
 func isNumbered(name string) bool { return strings.HasPrefix(name, "0") }

@@ -62,8 +62,22 @@ func TestAllStoresBehaveAlike(t *testing.T) {
 	t.Run("memory", func(t *testing.T) { testStore(t, new(archivetest.Store), 3) })
 	t.Run("folder", func(t *testing.T) { testStore(t, archive.Folder(filepath.Join(t.TempDir(), "new")), 3) })
 	t.Run("bucket", func(t *testing.T) { // A page of its listing has 1,000 names.
-		testStore(t, open(t, s3test.Bucket+"/a prefix/", s3test.Start(t).Getenv), 1005)
+		bucket := open(t, s3test.Bucket+"/a prefix/", s3test.Start(t).Getenv).(archive.Bucket)
+		testStore(t, bucket, 1005)
+		testEmptiedFolders(t, bucket)
 	})
+}
+
+func testEmptiedFolders(t *testing.T, bucket archive.Bucket) {
+	for _, name := range []string{"gone/a/b", "gone.receipt", "kept/a/b", "kept/c/d"} {
+		check(t, bucket.Put(t.Context(), name, strings.NewReader(""), 0))
+	}
+	check(t, errors.Join(bucket.Delete(t.Context(), "gone/a/b"), bucket.Delete(t.Context(), "kept/a/b")))
+	for name, want := range map[string]bool{"gone": false, "never": false, "gone.receipt": true, "kept": true} {
+		if got, err := bucket.HasObjects(t.Context(), name); got != want || err != nil {
+			t.Errorf("whether %s has objects: %t, %v", name, got, err)
+		}
+	}
 }
 
 func testStore(t *testing.T, store archive.Store, many int) {
