@@ -388,10 +388,12 @@ func (x *GetHeadResponse) GetCores() []string {
 }
 
 type ReadRunsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FirstBlock    uint64                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	LastBlock     uint64                 `protobuf:"varint,3,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstBlock uint64                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	LastBlock  uint64                 `protobuf:"varint,3,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// The latest format that the caller reads. None means 5.
+	ReadsFormat   uint32 `protobuf:"varint,4,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *ReadRunsRequest) GetFirstBlock() uint64 {
 func (x *ReadRunsRequest) GetLastBlock() uint64 {
 	if x != nil {
 		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *ReadRunsRequest) GetReadsFormat() uint32 {
+	if x != nil {
+		return x.ReadsFormat
 	}
 	return 0
 }
@@ -1352,13 +1361,14 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\acatalog\x18\x03 \x01(\fR\acatalog\x12 \n" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1a\n" +
 	"\breplaced\x18\x05 \x03(\fR\breplaced\x12\x14\n" +
-	"\x05cores\x18\x06 \x03(\tR\x05cores\"g\n" +
+	"\x05cores\x18\x06 \x03(\tR\x05cores\"\x8a\x01\n" +
 	"\x0fReadRunsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
 	"firstBlock\x12\x1d\n" +
 	"\n" +
-	"last_block\x18\x03 \x01(\x04R\tlastBlock\"\xda\x01\n" +
+	"last_block\x18\x03 \x01(\x04R\tlastBlock\x12!\n" +
+	"\freads_format\x18\x04 \x01(\rR\vreadsFormat\"\xda\x01\n" +
 	"\x10ReadRunsResponse\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1d\n" +
 	"\n" +

@@ -1020,6 +1020,8 @@ type Agreement struct {
 	RetentionNotes []string `protobuf:"bytes,51,rep,name=retention_notes,json=retentionNotes,proto3" json:"retention_notes,omitempty"`
 	// The registered archives, by name.
 	Archives []*Archive `protobuf:"bytes,52,rep,name=archives,proto3" json:"archives,omitempty"`
+	// The latest format that all archives' writers read which now fetch blocks from this core, or 0 if none does.
+	WritersReadFormat uint32 `protobuf:"varint,53,opt,name=writers_read_format,json=writersReadFormat,proto3" json:"writers_read_format,omitempty"`
 	// Whether its log has lost none of its votes, as far as the core knows.
 	Whole         bool `protobuf:"varint,70,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1173,6 +1175,13 @@ func (x *Agreement) GetArchives() []*Archive {
 		return x.Archives
 	}
 	return nil
+}
+
+func (x *Agreement) GetWritersReadFormat() uint32 {
+	if x != nil {
+		return x.WritersReadFormat
+	}
+	return 0
 }
 
 func (x *Agreement) GetWhole() bool {
@@ -1733,7 +1742,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
 	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
-	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xc9\x04\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xf9\x04\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1754,7 +1763,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x06behind\x18- \x01(\bR\x06behind\x12\x1c\n" +
 	"\tretention\x182 \x01(\tR\tretention\x12'\n" +
 	"\x0fretention_notes\x183 \x03(\tR\x0eretentionNotes\x121\n" +
-	"\barchives\x184 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\x12\x14\n" +
+	"\barchives\x184 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\x12.\n" +
+	"\x13writers_read_format\x185 \x01(\rR\x11writersReadFormat\x12\x14\n" +
 	"\x05whole\x18F \x01(\bR\x05whole\"\x90\x02\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -80,10 +81,14 @@ func (r Report) CannotRead(format uint32) (whom []string) {
 			if p.GetName() == "" {
 				who = "a subscription without a name at " + n.Name
 			}
-			if p.GetReadsFormat() > 0 {
-				note(who, p.GetReadsFormat())
-			} else if p.GetNextIndex() == 0 {
+			switch reads := p.GetReadsFormat(); {
+			case reads > 0 && reads < format:
+				note(who, reads)
+			case reads == 0 && p.GetNextIndex() == 0:
 				doubt(who, "it has not run since its receiver started")
+			case p.GetShort(): // The format is only that of the other workers.
+				doubt(who, fmt.Sprintf("a worker is missing; upgrade and start all of them, or run 'tidewater retire %s'",
+					Plain(n.Name+"/"+p.GetName())))
 			}
 		}
 	}
@@ -92,6 +97,15 @@ func (r Report) CannotRead(format uint32) (whom []string) {
 			note(who, a.ReadsFormat)
 		} else {
 			doubt(who, "it has never reported")
+		}
+	}
+	// A call does not say which archive it is for, so an old caller may be one that is named above.
+	if slices.ContainsFunc(r.Archives, func(a Archive) bool { return a.ReadsFormat < format }) {
+		return whom
+	}
+	for _, n := range r.Nodes {
+		if reads := n.Detail.GetAgreement().GetWritersReadFormat(); reads > 0 {
+			note("an archive's writer that is connected to "+n.Name, reads)
 		}
 	}
 	return whom

@@ -274,8 +274,7 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 		theirs := a.wanted()
 		draft = draft.WithFounders(a.charter())
 		if theirs.Origin != wanted.Origin && a.charter().AmendedAs(draft).Origin() != wanted.Origin {
-			return fmt.Errorf("%s and %s were not restored from the same backup by the same release: their logs go on at index %d of epoch %d, and at %d of %d",
-				Plain(waiting[0].GetName()), Plain(a.GetName()), wanted.Origin.FirstIndex, wanted.Origin.Parent, theirs.Origin.FirstIndex, theirs.Origin.Parent)
+			return unlike(waiting[0], a)
 		}
 		wanted.Rank, addresses = max(wanted.Rank, theirs.Rank), append(addresses, a.at)
 	}
@@ -313,6 +312,21 @@ func (f *founder) authorize(ctx context.Context, waiting []historyAnswer, early 
 		f.start = time.Now()
 	}
 	return f.hand(ctx, addresses, wanted, draft)
+}
+
+// unlike is the error for two cores whose drafts differ. A draft does not say which release has made it.
+func unlike(a, b historyAnswer) error {
+	ours, theirs := a.wanted().Origin, b.wanted().Origin
+	how := fmt.Sprintf("their logs go on at index %d of epoch %d, and at %d of %d", ours.FirstIndex, ours.Parent, theirs.FirstIndex, theirs.Parent)
+	if ours.SamePlace(theirs) {
+		how = fmt.Sprintf("their logs differ, although both go on at index %d of epoch %d", ours.FirstIndex, ours.Parent)
+	}
+	cause := "were not restored from the same backup, or not by the same release"
+	if (a.charter() == record.Charter{}) != (b.charter() == record.Charter{}) {
+		cause = "run different releases, which can restore even the same backup differently"
+	}
+	return fmt.Errorf("%s and %s %s: %s. Install the newest release on every core, and then restore them all again, from the same sources",
+		Plain(a.GetName()), Plain(b.GetName()), cause, how)
 }
 
 // hand gives the cores at some addresses the revocations, and then a manifest. It signs one unless the last is as wanted.

@@ -66,7 +66,9 @@ func (c *Cluster) Runs(ctx context.Context, wanted archive.Range, take func(arch
 	defer abandon(nil)
 	return c.each(ctx, func(core service) error {
 		collector := archive.Collector{Take: take}
-		request := &v1.ReadRunsRequest{Epoch: wanted.Epoch, FirstBlock: wanted.First, LastBlock: wanted.Last}
+		request := &v1.ReadRunsRequest{
+			Epoch: wanted.Epoch, FirstBlock: wanted.First, LastBlock: wanted.Last, ReadsFormat: uint32(stream.Latest),
+		}
 		err := receive(ctx, core, request, func(r *v1.ReadRunsResponse) error {
 			if r.GetLackedBlock() > 0 {
 				end := archive.Point{Block: r.GetLackedBlock(), NextIndex: r.GetLackedBeforeIndex()}

@@ -65,6 +65,7 @@ type Core struct {
 type Service struct {
 	core    Core
 	watched atomic.Pointer[watched]
+	writers writers
 }
 
 // Mount serves archives' writers and operators. The caller must also run Watch.
@@ -201,6 +202,7 @@ func (s *Service) ReadRuns(ctx context.Context, r *connect.Request[v1.ReadRunsRe
 	if err != nil {
 		return toConnect(err)
 	}
+	defer s.writers.add(r.Msg.GetReadsFormat())()
 	sender := &runSender{out: out, pace: func(bytes int) { s.core.Pacer.Wait(ctx.Done(), bytes) }}
 	source.Await = func(ctx context.Context) error {
 		if away, withheld := s.core.Standing(); withheld != nil || away != "" {

@@ -105,5 +105,6 @@ func (s *Service) ageOf(index uint64) time.Duration {
 func (s *Service) describe(status *v1.NodeStatus) {
 	w := s.watched.Load()
 	status.Agreement.Archives, status.Warnings = w.archives, append(status.Warnings, w.warnings...)
+	status.Agreement.WritersReadFormat = s.writers.oldest()
 	status.Agreement.RetentionNotes = slices.Concat(status.Agreement.RetentionNotes, w.notes)
 }
