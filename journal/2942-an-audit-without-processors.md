@@ -11,7 +11,7 @@ A model ran it on crowded processors. No run broke a promise of order or durabil
 | Three, with the fix below | Passed in 463 s, with recoveries of over 80 s. Three snapshots were acknowledged |
 
 **Cause.** Its 22 nodes fill three processors. The load goes by the clock, so a slow run has a longer log, which each empty disk must fetch.
-The limits stay. The test needs four processors that nothing else uses.
+The limits stay. On four busy processors it passed in 130 s, so it needs about that many.
 
 **A second way to fail** was close. A run must have a snapshot acknowledged, and each publication got 3 s at most.
 Now those wait for 45 s until one has succeeded.
