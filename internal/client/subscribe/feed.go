@@ -152,7 +152,7 @@ func (f *feed) sendCommands(run Run) error {
 	p.setTimes(run)
 	response := func(next uint64) *v1.SubscribeResponse {
 		r := &v1.SubscribeResponse{
-			Epoch: run.StoredEpoch(), Proof: run.Proof, Commands: p.commands, Time: p.time, LeaseTimeUs: p.leaseTime,
+			Epoch: run.EpochNumber(), Proof: run.Proof, Commands: p.commands, Time: p.time, LeaseTimeUs: p.leaseTime,
 		}
 		if len(run.keys) > 0 {
 			r.NextIndex = next

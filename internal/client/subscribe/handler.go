@@ -251,9 +251,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 func (s *Subscription) tellPosition(page *v1.ReadResponse, run Run) {
 	page.CurrentEpoch = 0
 	if run.Count > 0 || s.proved || run.From == 1 || page.Epoch == 0 {
-		page.Epoch, page.Proof = run.StoredEpoch(), run.Proof
-	} else if lineageOf(run.Signed).resolve(page.Epoch) == run.EpochNumber() {
-		page.Epoch = run.StoredEpoch()
+		page.Epoch, page.Proof = run.EpochNumber(), run.Proof
 	}
 	if epoch := run.SoleEpoch(run.EpochNumber()); epoch != page.Epoch {
 		page.CurrentEpoch = epoch

@@ -1,10 +1,6 @@
 package subscribe
 
-import (
-	"slices"
-
-	"tidewater.example/tidewater/internal/stream"
-)
+import "tidewater.example/tidewater/internal/stream"
 
 // lineage is what a node or a block tells of its history. The zero lineage stands for any.
 type lineage struct {
@@ -22,24 +18,6 @@ func (l lineage) newestFork() uint64 { return max(l.epoch.FirstIndex, l.branch.F
 
 // precedes reports whether a restore or a blackout has led from l to another.
 func (l lineage) precedes(other lineage) bool { return l.number() != 0 && other.number() > l.number() }
-
-// resolve returns the epoch that a reader's number stands for. That is the number itself, unless it is only known as an alias.
-func (l lineage) resolve(number uint64) uint64 {
-	if number == l.number() {
-		return number
-	}
-	recalled := append(make([]uint64, 0, 2+2*stream.MaxForks), l.epoch.Number, l.branch.Number)
-	for f := range l.epoch.Forks {
-		recalled = append(recalled, f.Parent)
-	}
-	for f := range l.branch.Forks {
-		recalled = append(recalled, f.Parent)
-	}
-	if i := slices.IndexFunc(recalled, func(of uint64) bool { return stream.IsAlias(number, of) }); i >= 0 && !slices.Contains(recalled, number) {
-		return recalled[i]
-	}
-	return number
-}
 
 // position returns that of an index in the history. It has no epoch if the branch does not recall that.
 func (l lineage) position(index uint64) Position {

@@ -21,10 +21,10 @@ type Position struct {
 // which is an error, if it has read past the point where the two part. A position
 // from before all that the branch recalls passes for now: the block at its index will tell.
 func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error) {
-	switch number := (lineage{epoch, branch}).resolve(p.Epoch); {
+	switch {
 	case p.acceptsAny(epoch):
 		return true, nil
-	case number > max(epoch.Number, branch.Number):
+	case p.Epoch > max(epoch.Number, branch.Number):
 		return false, nil
 	case p.predates(epoch, branch):
 		return true, nil
@@ -36,12 +36,11 @@ func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error)
 // Prove returns an *EpochError unless an epoch and a branch show that their history has
 // all commands before p. If they do not recall where the two part, it says to undo all.
 func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
-	own := lineage{epoch, branch}.resolve(p.Epoch)
 	// shares reports whether the commands before an index are those of the subscriber's epoch.
 	shares := func(index uint64) bool {
 		before, threshold := branch.Before(index), branch.Threshold(index)
 		for number := range epoch.Sharing(index) {
-			if own == max(number, before) || p.Epoch == threshold && threshold > number {
+			if p.Epoch == max(number, before) || p.Epoch == threshold && threshold > number {
 				return true
 			}
 		}

@@ -34,35 +34,3 @@ func TestAPositionIsProvedOrUndoneAfterAnyNumberOfBlackouts(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAliasIsJudgedAsItsEpochIs(t *testing.T) {
-	const second = 1000 << stream.EpochRandomBits
-	first := stream.Epoch{Number: 10 * second, FirstIndex: 1}
-	restored := first.Restored(7)
-	restored.Number = 50 * second
-	forkAt := func(b stream.Branch, number, index uint64) stream.Branch {
-		return b.Next(number, stream.Header{Number: index, FirstIndex: index, Lease: stream.LeaseClock{Time: 1}})
-	}
-	early := forkAt(stream.Branch{}, 20*second, 4)
-	idle := stream.Header{Format: stream.Format6, FirstIndex: 9, Branch: forkAt(early, 30*second, 9)}
-	verdict := func(at subscribe.Position, epoch stream.Epoch, branch stream.Branch) (admitted bool, undoFrom uint64) {
-		admitted, err := at.Admits(epoch, branch)
-		if undo, is := errors.AsType[*subscribe.EpochError](err); is {
-			undoFrom = undo.FirstIndex
-		}
-		return admitted, undoFrom
-	}
-	for _, own := range []uint64{first.Number, early.Number} {
-		alias := idle.SoleEpoch(own)
-		for _, epoch := range []stream.Epoch{first, restored} {
-			for _, branch := range []stream.Branch{{}, early, idle.Branch, forkAt(early, 40*second, 6), forkAt(early, early.Number+1, 6)} {
-				for index := uint64(1); index < 12; index++ {
-					admitted, undoFrom := verdict(subscribe.Position{Index: index, Epoch: alias}, epoch, branch)
-					if want, wantFrom := verdict(subscribe.Position{Index: index, Epoch: own}, epoch, branch); admitted != want || undoFrom != wantFrom {
-						t.Errorf("at %d in %+v and %+v, the alias of %d gets %v and %d, want %v and %d", index, epoch, branch, own, admitted, undoFrom, want, wantFrom)
-					}
-				}
-			}
-		}
-	}
-}

@@ -253,8 +253,7 @@ func (r *Remote) verify(block *stream.Signed) error {
 
 // advance returns an error unless a block is the next one.
 func (c *remoteCursor) advance(block *stream.Signed, at Position) error {
-	history := lineageOf(block)
-	ofEarlierEpoch := at.Index > 1 && history.number() < history.resolve(at.Epoch)
+	ofEarlierEpoch := at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch
 	if !Continues(block.Header, at.Index) || (ofEarlierEpoch && !c.predates) {
 		return errForged
 	}

@@ -223,7 +223,7 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	newest := nth(slices.DeleteFunc(line, func(s Snapshot) bool { return slices.Contains(l.unusable, s) }), 0)
 	l.choseAt = time.Now()
 	tooNear := newest.Index < at.Index || (l.gap == nil && newest.Index-at.Index+1 < l.beyond)
-	if tooNear || newest.Epoch < at.Epoch && !stream.IsAlias(at.Epoch, newest.Epoch) || newest.Index+1 < l.gapEnd {
+	if tooNear || newest.Epoch < at.Epoch || newest.Index+1 < l.gapEnd {
 		switch {
 		case l.gap == nil:
 		case time.Since(l.gapAt) <= stream.Promise:

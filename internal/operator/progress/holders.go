@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // Standing is how far all workers of a name have got.
@@ -91,7 +90,7 @@ func (r *Reader) needs(now time.Duration, known Stream) uint64 {
 
 func slowest(positions []Position) Position {
 	at := slices.MinFunc(positions, func(a, b Position) int { return cmp.Compare(a.Index, b.Index) })
-	if slices.ContainsFunc(positions, func(p Position) bool { return !stream.SameEpoch(p.Epoch, at.Epoch) }) {
+	if slices.ContainsFunc(positions, func(p Position) bool { return p.Epoch != at.Epoch }) {
 		at.Epoch = 0 // One that seems further on may be in another history.
 	}
 	return at

@@ -5,10 +5,7 @@ package core_test
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,7 +14,6 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/replica"
@@ -74,140 +70,21 @@ func TestAReadIndexIsAPositionAfterABlackout(t *testing.T) {
 	})
 }
 
-func TestAReaderFromAReadIndexUndoesOnlyWhatIsUndone(t *testing.T) {
-	restore := func(c *cluster, backup faultfs.Snapshot) {
-		c.stop(0)
-		c.restore(backup, 0)
-		c.awaitReady(0)
-	}
-	rollBack := func(c *cluster, folder faultfs.Snapshot) { c.blackout(folder) }
-	folder := func(c *cluster) faultfs.Snapshot { return c.disks[0].Snapshot(dataDir) }
-	for name, scene := range map[string]struct {
-		copy   func(*cluster) faultfs.Snapshot
-		fail   func(*cluster, faultfs.Snapshot)
-		undoes bool
-	}{
-		"another blackout":          {folder, func(c *cluster, _ faultfs.Snapshot) { c.blackout() }, false},
-		"a restore of all commands": {(*cluster).backUp, restore, false},
-		"a restore of some":         {(*cluster).backUp, restore, true},
-		"a rollback of no command":  {folder, rollBack, false},
-		"a rollback of one":         {folder, rollBack, true},
-	} {
-		virtual.Run(t, name, func(t *testing.T) {
-			c := newCluster(t, 1)
-			c.advance()
-			copied := scene.copy(c)
-			if scene.undoes {
-				c.advance()
-			}
-			time.Sleep(time.Second)
-			c.blackout()
-			at, err := c.dial().ReadIndex(c.ctx)
-			c.must(err)
-			scene.fail(c, copied)
-			if now, err := c.dial().ReadIndex(c.ctx); err != nil || scene.undoes && now.Epoch == at.Epoch {
-				t.Errorf("the undone state at %+v passes for the read index %+v: %v", at, now, err)
-			}
-			_, err = c.dial().Submit(c.ctx, []byte("new"))
-			c.must(err)
-			depot := c.startDepot("depot", "")
-			for _, reader := range []tidewater.Reader{depot.Reader, c.subscriber(depot.Addr()).Reader, c.subscriber(c.addresses[0]).Reader} {
-				from := at
-				if scene.undoes {
-					_, err := c.first(reader, at)
-					undo, told := errors.AsType[*tidewater.EpochError](err)
-					if !told {
-						t.Fatalf("a reader from %+v gets %v", at, err)
-					}
-					from = tidewater.Position{Index: undo.FirstIndex, Epoch: at.Epoch}
-				}
-				if next, err := c.first(reader, from); err != nil || next.Index != 2 {
-					t.Errorf("a reader from %+v gets index %d and %v", from, next.Index, err)
-				}
-			}
-		})
-	}
-}
-
-func (c *cluster) subscribeService() tidewaterv1connect.SubscribeServiceClient {
-	caller := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Core)
-	return tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+c.addresses[0])
-}
-
-func TestAnIdleCallerGetsTheEpochOfAReadIndexAndKeepsItsPlaceAcrossARestore(t *testing.T) {
-	for name, proved := range map[string]bool{"with a proof": true, "without": false} {
-		virtual.Run(t, name, func(t *testing.T) {
-			c := newCluster(t, 1)
-			at := c.advance()
-			if !proved {
-				at.Proof = ""
-			}
-			backup := c.backUp()
-			time.Sleep(time.Second)
-			for range 2 {
-				c.blackout()
-				goal, err := c.dial().ReadIndex(c.ctx)
-				c.must(err)
-				service := c.subscribeService()
-				call, err := service.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
-				c.must(err)
-				for call.Receive() && call.Msg().GetEpoch() != goal.Epoch {
-				}
-				c.must(errors.Join(call.Err(), call.Close()))
-				page, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}))
-				c.must(err)
-				if at.Epoch = page.Msg.GetEpoch(); at.Epoch != goal.Epoch || page.Msg.GetProof() != at.Proof {
-					t.Errorf("the page is %v, and the read index %+v", page.Msg, goal)
-				}
-			}
-			c.stop(0)
-			c.restore(backup, 0)
-			c.submit(c.dial(), 1, 10)
-			if next, err := c.first(c.subscriber(c.addresses[0]).Reader, tidewater.Position{Index: at.Index, Epoch: at.Epoch}); err != nil || next.Index != 2 {
-				t.Errorf("after a restore, a reader from %+v gets index %d and %v", at, next.Index, err)
-			}
-		})
-	}
-}
-
-func TestAwaitTakesAWorkerWithTheEpochOfAReadIndexBesideOneWithout(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		at := c.advance()
-		time.Sleep(time.Second)
-		c.blackout()
-		client, depot := c.dial(), c.startDepot("depot", "")
-		present, err := client.ReadIndex(c.ctx)
-		c.must(err)
-		ctx, stop := context.WithCancel(c.ctx)
-		var workers sync.WaitGroup
-		defer workers.Wait()
-		defer stop()
-		caller := transport.HTTPClientUntil(ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Receiver)
-		service := tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+depot.Addr())
-		for _, epoch := range []uint64{at.Epoch, present.Epoch} {
-			request := &v1.ReadRequest{Subscriber: &v1.Subscriber{Name: "dispatch", Instance: epoch}, FromIndex: at.Index, Epoch: epoch}
-			workers.Go(func() {
-				for err := error(nil); err == nil; {
-					_, err = service.Read(ctx, connect.NewRequest(request))
-				}
-			})
-		}
-		time.Sleep(enrolment)
-		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "dispatch", Timeout: enrolment}, "yes at 1")
-	})
-}
-
-func TestAGoReaderWithEveryCommandHasTheEpochOfAReadIndexAfterABlackout(t *testing.T) {
+func TestAnIdlePageTellsTheEpochOfAReadIndexAndLeavesTheCallerItsOwn(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		at := c.advance()
 		c.blackout()
 		goal, err := c.dial().ReadIndex(c.ctx)
-		if c.must(err); goal.Epoch != at.Epoch {
-			err = fmt.Errorf("the reader is at %+v, and the read index is %+v", at, goal)
+		c.must(err)
+		caller := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Core)
+		service := tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+c.addresses[0])
+		for _, proof := range []string{at.Proof, ""} {
+			page, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: at.Index, Epoch: at.Epoch, Proof: proof}))
+			if c.must(err); page.Msg.GetEpoch() != at.Epoch || page.Msg.GetCurrentEpoch() != goal.Epoch {
+				t.Errorf("from %+v the page is %v, and the read index %+v", at, page.Msg, goal)
+			}
 		}
-		knownbug.Always(t, "After a blackout, a current read that compares only epochs can wait for a command", err)
 	})
 }
 

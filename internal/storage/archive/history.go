@@ -63,7 +63,7 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 			return nil, err
 		}
 		for _, branch := range slices.Backward(e.forks) {
-			if own := max(e.Epoch, branch.number); number == 0 || number == own || stream.IsAlias(number, own) {
+			if number == 0 || number == max(e.Epoch, branch.number) {
 				tip, err := e.sequelOf(ctx, branch)
 				if err != nil {
 					return nil, err

@@ -22,15 +22,3 @@ func TestAReadIndexNamesABranchWithoutCommands(t *testing.T) {
 	}
 	knownbug.Always(t, "Until `finalize`, a current read can pass commands that a rollback has undone", check(stream.Format5))
 }
-
-func TestNoAliasStandsForAnEpochThatWasDrawnBesideItsOwn(t *testing.T) {
-	const own = 1<<48 + 77
-	idle := stream.Header{Format: stream.Format6, Number: 3, FirstIndex: 5}
-	idle.Branch = idle.Branch.Next(2*own, idle)
-	alias := idle.SoleEpoch(own)
-	for random := range uint64(1 << stream.EpochRandomBits) {
-		if other := own>>stream.EpochRandomBits<<stream.EpochRandomBits | random; stream.IsAlias(alias, other) != (other == own) {
-			t.Errorf("%d, the alias of %d, is misjudged for %d", alias, own, other)
-		}
-	}
-}
