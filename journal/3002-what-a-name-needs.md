@@ -15,7 +15,7 @@
 **Invariant.** A node's word on a name is never beyond a worker that `await` would count.
 
 **Fix.** `Progress.needed_index` is the least place of the readers that `await` counts, by the same rule (`Board.counts`). A core sets it to 0 in a report that knows of fewer
-workers than the roster. `NodeStatus.slowest_stray` covers the fourth, and `FleetResponse.unheard_since_restore` the fifth. Status shows the slowest of the holder's workers.
+workers than the roster. `NodeStatus.slowest_guest` covers the fourth, and `FleetResponse.unheard_since_restore` the fifth. Status shows the slowest of the holder's workers.
 The fields are additions to reports, and nothing is logged.
 
 **Not chosen.** To let the retention ask as `await` does would end the whole kind. But it is one round of the fleet for each name, and a silent depot's last report would no longer count.
@@ -31,3 +31,11 @@ It now drops first, as `await`'s `Standing` does. Test: `TestEveryStatusShowsADe
 
 **The third, at a core.** A core keeps its workers' count only in the roster, and answered a survey before it had read that. Its board now claims no place until then.
 Test: `TestACoreThatHasJustStartedClaimsNoPlaceForItsWorkers`.
+
+**A test of this fix, by a model,** found three gaps in the fourth. My first form held only for a guest that said that it had not reached its own node, and only while its standby spoke.
+But that node may answer and reach no core; the standby may be silent; and a survey can itself make a standby adopt a dead guest, after the roster was read.
+Now every named guest holds, also in a last report, and so does every name that a node shows. So a silent standby holds the log until it returns or is retired.
+`TestANamedGuestNeedsCommandsUntilItHasGoneBack` and two more cases of `TestNothingGoesForASubscriptionWhosePlaceIsNotKnown` show it.
+That test also measured the cost of the survey: beside a paused core, a retention of 2 s kept up to 14 s.
+
+**Open.** A guest is in no roster, so a standby that restarts forgets it until it calls again. To log guests would need a rule for who retires them.

@@ -446,8 +446,8 @@ type NodeStatus struct {
 	Advice []string `protobuf:"bytes,41,rep,name=advice,proto3" json:"advice,omitempty"`
 	// Each named subscription, and one entry for all others. The worst comes first.
 	Progress []*Progress `protobuf:"bytes,42,rep,name=progress,proto3" json:"progress,omitempty"`
-	// The name and needed_index of the slowest guest that has not reached its own node yet, if there is one.
-	SlowestStray *Progress `protobuf:"bytes,140,opt,name=slowest_stray,json=slowestStray,proto3" json:"slowest_stray,omitempty"`
+	// The name and needed_index of the slowest guest that has a name, if there is one.
+	SlowestGuest *Progress `protobuf:"bytes,140,opt,name=slowest_guest,json=slowestGuest,proto3" json:"slowest_guest,omitempty"`
 	// Set on cores only.
 	Fleet         *FleetCounts `protobuf:"bytes,43,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -722,9 +722,9 @@ func (x *NodeStatus) GetProgress() []*Progress {
 	return nil
 }
 
-func (x *NodeStatus) GetSlowestStray() *Progress {
+func (x *NodeStatus) GetSlowestGuest() *Progress {
 	if x != nil {
-		return x.SlowestStray
+		return x.SlowestGuest
 	}
 	return nil
 }
@@ -1715,7 +1715,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12<\n" +
-	"\rslowest_stray\x18\x8c\x01 \x01(\v2\x16.tidewater.v1.ProgressR\fslowestStray\x12/\n" +
+	"\rslowest_guest\x18\x8c\x01 \x01(\v2\x16.tidewater.v1.ProgressR\fslowestGuest\x12/\n" +
 	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xb4\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1862,7 +1862,7 @@ var file_tidewater_v1_status_proto_depIdxs = []int32{
 	15, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
 	16, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
 	9,  // 10: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
-	9,  // 11: tidewater.v1.NodeStatus.slowest_stray:type_name -> tidewater.v1.Progress
+	9,  // 11: tidewater.v1.NodeStatus.slowest_guest:type_name -> tidewater.v1.Progress
 	10, // 12: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
 	12, // 13: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
 	19, // 14: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive

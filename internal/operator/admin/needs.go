@@ -16,7 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/operator/health"
 )
 
-// need is the place of an expected subscription, or of a stray.
+// need is the place of a named subscription.
 type need struct {
 	whose string
 	// next is the first index that it has not applied, or 0 if that is not known.
@@ -24,32 +24,40 @@ type need struct {
 	why  string
 }
 
-// needs takes subscriptions by their node's folded name.
+// needs takes the expected subscriptions by their node's folded name. It adds those that the nodes show, which no roster may have yet.
 func (r Report) needs(expected map[string][]string) (all []need) {
 	nodes := map[string]Node{}
+	for name := range expected {
+		nodes[name] = Node{Name: name, Role: "node", State: health.Silent}
+	}
 	for _, n := range r.Nodes {
 		nodes[identity.FoldName(n.Name)] = n
 	}
-	for _, name := range slices.Sorted(maps.Keys(expected)) {
-		n, found := nodes[name]
-		if !found {
-			n = Node{Name: name, Role: "node", State: health.Silent}
+	for _, name := range slices.Sorted(maps.Keys(nodes)) {
+		n, subscriptions := nodes[name], slices.Clone(expected[name])
+		for _, p := range n.Detail.GetProgress() {
+			if isOwn(p) {
+				subscriptions = append(subscriptions, p.GetName())
+			}
 		}
-		for _, subscription := range slices.Sorted(slices.Values(expected[name])) {
+		slices.Sort(subscriptions)
+		for _, subscription := range slices.Compact(subscriptions) {
 			all = append(all, n.needOf(subscription))
 		}
-	}
-	for _, n := range r.Nodes {
-		if p := n.Detail.GetSlowestStray(); p != nil {
-			all = append(all, need{Plain(n.Name + "/" + p.GetName()), p.GetNeededIndex(), fmt.Sprint("a guest at index ", p.GetNeededIndex())})
+		if p := n.lastWord().GetSlowestGuest(); p != nil {
+			all = append(all, need{Plain(n.Name + "'s guest " + p.GetName()), p.GetNeededIndex(), fmt.Sprint("at index ", p.GetNeededIndex())})
 		}
 	}
 	return all
 }
 
+func isOwn(p *v1.Progress) bool { return p.GetName() != "" && !p.GetGuest() }
+
+func (n Node) lastWord() *v1.NodeStatus { return cmp.Or(n.Detail.NodeStatus, n.known.LastWord()) }
+
 func (n Node) needOf(subscription string) need {
 	d := need{whose: Plain(n.Name + "/" + subscription), why: "its place is not known"}
-	for _, p := range cmp.Or(n.Detail.NodeStatus, n.known.LastWord()).GetProgress() {
+	for _, p := range n.lastWord().GetProgress() {
 		if p.GetName() == subscription && !p.GetGuest() {
 			d.next, d.why = placeOf(p)
 		}
@@ -84,8 +92,7 @@ func (r Report) behind(index uint64) (names []string) {
 			names = append(names, fmt.Sprintf("%s (%s)", Plain(n.Name), n.State))
 		}
 		for _, p := range n.Detail.GetProgress() {
-			expected := !p.GetGuest() && slices.Contains(r.subscriptions[identity.FoldName(n.Name)], p.GetName())
-			if next, why := placeOf(p); next < index && !expected {
+			if next, why := placeOf(p); next < index && !isOwn(p) {
 				names = append(names, fmt.Sprintf("%s (%s)", Plain(strings.TrimSuffix(n.Name+"/"+p.GetName(), "/")), why))
 			}
 		}
@@ -98,8 +105,8 @@ func (r Report) behind(index uint64) (names []string) {
 	return names
 }
 
-// FirstNeeded returns the first index that a stray or any of the expected subscriptions may need, and names some that do.
-// Those are as fleet.Subscriptions returns them. One that is before the oldest index may have other workers that are not.
+// FirstNeeded returns the first index that any named subscription may need, and names some that do.
+// The expected ones are as fleet.Subscriptions returns them. One that is before the oldest index may have other workers that are not.
 func (r Report) FirstNeeded(expected map[string][]string, oldest uint64) (first uint64, whom string) {
 	first = math.MaxUint64
 	var names []string

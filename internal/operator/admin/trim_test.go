@@ -36,6 +36,9 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 	undone[0].GetStatus().GetProgress()[0].UndoneFrom = 100
 	hidden := report(100, 0, false)
 	hidden[0].GetStatus().GetProgress()[0].NeededIndex = new(uint64(10))
+	unenrolled, visited := report(100, 0, false), report(100, 60, false)
+	unenrolled[0].Status.Progress = append(unenrolled[0].Status.Progress, &v1.Progress{Name: "adopted"})
+	visited[0].Status.SlowestGuest = &v1.Progress{Name: "maps", NeededIndex: new(uint64(10))}
 	for name, c := range map[string]struct {
 		sightings []*v1.Sighting
 		atCores   []string
@@ -49,6 +52,8 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		"a worker before the trim":       {sightings: report(1, 0, false), holds: "r1/billing"},
 		"an undone worker":               {sightings: undone, holds: "r1/billing"},
 		"a worker that is not shown":     {sightings: hidden, holds: "r1/billing"},
+		"a name that no roster has yet":  {sightings: unenrolled, holds: "r1/adopted"},
+		"a guest of a silent depot":      {sightings: visited, holds: "r1's guest maps"},
 		"a core that is down":            {sightings: report(100, 0, false), atCores: []string{"c2/maps"}, holds: "c2/maps"},
 	} {
 		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}

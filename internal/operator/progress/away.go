@@ -65,10 +65,10 @@ func (b *Board) SetStray(who Subscriber, stray bool) {
 
 func (r *Reader) isStray() bool { return r.stray && !r.settled }
 
-// slowestStray returns nil if there is none.
-func (b *Board) slowestStray(now time.Duration, known Stream) (slowest *v1.Progress) {
+// slowestGuest returns nil if there is none with a name. One that is silent may have gone back, unless it is a stray.
+func (b *Board) slowestGuest(now time.Duration, known Stream) (slowest *v1.Progress) {
 	for _, r := range b.readers {
-		if !r.isStray() {
+		if r.visits == "" || !r.present(now) && !r.isStray() {
 			continue
 		}
 		if index := r.needs(now, known); slowest == nil || index < slowest.GetNeededIndex() {

@@ -340,7 +340,7 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 			shown[r.who] = true
 		}
 	}
-	s.Progress, s.SlowestStray = slices.SortedFunc(maps.Values(byName), worstFirst), b.slowestStray(now, known)
+	s.Progress, s.SlowestGuest = slices.SortedFunc(maps.Values(byName), worstFirst), b.slowestGuest(now, known)
 	if b.crowded {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("subscriptions have over %d names, so some are shown without theirs: retire those that have gone", MaxNames))
 	}

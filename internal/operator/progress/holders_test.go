@@ -82,6 +82,22 @@ func TestANameNeedsWhatItsSlowestWorkerDoesWhicheverIsShown(t *testing.T) {
 	}
 }
 
+func TestANamedGuestNeedsCommandsUntilItHasGoneBack(t *testing.T) {
+	run(t, func(r *rig) {
+		guest := Subscriber{Name: "billing", Holder: "ada", Instance: 1, Guest: true}
+		reader := r.Open(guest, Position{Index: 3})
+		r.flow(time.Second)
+		if p := r.status(0).GetSlowestGuest(); p.GetNeededIndex() != 3 {
+			t.Errorf("the slowest guest is %v", p)
+		}
+		reader.Close()
+		r.flow(2 * MissedAfter)
+		if p := r.status(0).GetSlowestGuest(); p != nil {
+			t.Errorf("the slowest guest is %v", p)
+		}
+	})
+}
+
 func TestEveryStatusShowsADeadWorkerOrMissesIt(t *testing.T) {
 	run(t, func(r *rig) {
 		twin := ada

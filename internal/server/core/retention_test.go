@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -359,6 +360,30 @@ func TestARetentionWaitsForAWorkerThatHasOnlyReadAtItsStandby(t *testing.T) {
 		c.check(0, 2)
 		stray.stuckAt.Store(0)
 		c.awaitOldest(0, 4)
+	})
+}
+
+func TestARetentionWaitsForAGuestWhoseStandbyRestarts(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+		c.must(own.Close())
+		c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader).stuckAt.Store(2)
+		time.Sleep(enrolment)
+		c.submitApart(c.dial(), 3)
+		time.Sleep(enrolment)
+		c.must(standby.Close())
+		time.Sleep(20 * time.Second)
+		c.check(0, 2)
+
+		c.startDepot("standby", "") // at another address, so the worker does not get through
+		time.Sleep(20 * time.Second)
+		var err error
+		if oldest := c.cores[0].Status().GetOldestIndex(); oldest > 2 {
+			err = fmt.Errorf("the log begins at index %d", oldest)
+		}
+		knownbug.Always(t, "A retention can pass a worker whose name has not reached the cores", err)
 	})
 }
 
