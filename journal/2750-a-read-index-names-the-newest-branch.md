@@ -12,7 +12,8 @@ so a read index still serves to subscribe, to await and to publish. That number 
 **Cost.** A sound state and an undone one make the same call, and have the same epoch. An answer that passes the first passes the second, which is only further on.
 And no core can tell a blackout from a rollback. So after a blackout, a state that compares only `epoch` waits for the next command, as it always has after a restore.
 `Sync`, `ReadPresent` and the Python example do not wait, nor does a caller that accepts `lastEpoch` or a page's `currentEpoch`.
-A stored read index gets a needless `EpochError` if it lies between two blackouts that have no command between them.
+A stored read index gets a needless `EpochError` if it lies between two blackouts that have no command between them,
+or between a blackout and a restore. Entry [2960](2960-an-alias-for-a-read-index.md) tells of a failed attempt to mend both costs.
 
 | option | why not |
 | --- | --- |

@@ -5,7 +5,9 @@ package core_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +16,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/replica"
@@ -67,6 +70,75 @@ func TestAReadIndexIsAPositionAfterABlackout(t *testing.T) {
 				t.Errorf("a reader from %+v gets index %d and %v", present, next.Index, err)
 			}
 		}
+	})
+}
+
+func TestAReaderFromAReadIndexUndoesOnlyWhatIsUndone(t *testing.T) {
+	restore := func(c *cluster, backup faultfs.Snapshot) {
+		c.stop(0)
+		c.restore(backup, 0)
+		c.awaitReady(0)
+	}
+	rollBack := func(c *cluster, folder faultfs.Snapshot) { c.blackout(folder) }
+	folder := func(c *cluster) faultfs.Snapshot { return c.disks[0].Snapshot(dataDir) }
+	for name, scene := range map[string]struct {
+		copy   func(*cluster) faultfs.Snapshot
+		fail   func(*cluster, faultfs.Snapshot)
+		undoes bool
+	}{
+		"another blackout":          {folder, func(c *cluster, _ faultfs.Snapshot) { c.blackout() }, false},
+		"a restore of all commands": {(*cluster).backUp, restore, false},
+		"a restore of some":         {(*cluster).backUp, restore, true},
+		"a rollback of no command":  {folder, rollBack, false},
+		"a rollback of one":         {folder, rollBack, true},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			c.advance()
+			copied := scene.copy(c)
+			if scene.undoes {
+				c.advance()
+			}
+			time.Sleep(time.Second)
+			c.blackout()
+			at, err := c.dial().ReadIndex(c.ctx)
+			c.must(err)
+			scene.fail(c, copied)
+			if now, err := c.dial().ReadIndex(c.ctx); err != nil || scene.undoes && now.Epoch == at.Epoch {
+				t.Errorf("the undone state at %+v passes for the read index %+v: %v", at, now, err)
+			}
+			_, err = c.dial().Submit(c.ctx, []byte("new"))
+			c.must(err)
+			var needless error
+			depot := c.startDepot("depot", "")
+			for _, reader := range []tidewater.Reader{depot.Reader, c.subscriber(depot.Addr()).Reader, c.subscriber(c.addresses[0]).Reader} {
+				next, err := c.first(reader, at)
+				undo, told := errors.AsType[*tidewater.EpochError](err)
+				switch {
+				case told && undo.FirstIndex == 1:
+					needless = err
+				case scene.undoes && (!told || undo.FirstIndex != 2), !scene.undoes && (err != nil || next.Index != 2):
+					t.Errorf("a reader from %+v gets index %d and %v", at, next.Index, err)
+				}
+			}
+			knownbug.Always(t, "A reader that starts at a read index after a blackout can be told to undo everything", needless)
+		})
+	}
+}
+
+func TestAReaderWithEveryCommandHasTheEpochOfAReadIndexAfterABlackout(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		at := c.advance()
+		c.blackout()
+		goal, err := c.dial().ReadIndex(c.ctx)
+		if c.must(err); goal.Index != at.Index {
+			t.Fatalf("the reader is at %+v, and lacks a command before the read index %+v", at, goal)
+		}
+		if goal.Epoch != at.Epoch {
+			err = fmt.Errorf("the reader is at %+v, and the read index is %+v", at, goal)
+		}
+		knownbug.Always(t, "After a blackout, a current read that compares only epochs waits for a command", err)
 	})
 }
 
