@@ -10,4 +10,6 @@
 
 **Cost.** A dead waiter further back delays those behind it by its whole turn, if that is longer than the shares before it.
 
+It left a gap for callers who do not wait: see [2966](2966-a-short-wait-cut-a-turn.md).
+
 **Test.** `TestAWaiterBehindADeadOneHasTheWholeTurnThatItAskedFor`.

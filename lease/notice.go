@@ -71,14 +71,15 @@ func (e *entry) press(r request, at time.Time) {
 	}
 }
 
-// awaitedUntil returns the lease time until which somebody ahead of a caller, who has asked since the name is free, may still take it.
+// awaitedUntil returns the lease time until which somebody ahead of a caller may still take the name.
+// Each has its whole turn since the name is free or, if it has asked since, from when it should ask again.
 func (e *entry) awaitedUntil(id string) (until time.Time) {
 	for _, w := range e.Line {
 		if w.ID == id {
 			break
 		}
-		if !w.Again.IsZero() {
-			until = latest(until, w.mayNeedUntil(w.Again))
+		if e.Format6 {
+			until = latest(until, w.mayNeedUntil(latest(w.Again, e.Freed)))
 		}
 	}
 	return until

@@ -208,3 +208,28 @@ func TestAWaiterBehindADeadOneHasTheWholeTurnThatItAskedFor(t *testing.T) {
 		}
 	}
 }
+
+// The short wait joins the line, and then asks last without a turn, when the shares of those ahead have passed.
+func TestNoShortWaitCutsTheTurnOfAWaiterBehindADeadOne(t *testing.T) {
+	const freed, turn = 1000, 20_000
+	for _, joins := range []bool{false, true} {
+		for after, want := range map[int]bool{14_000: false, turn - 1: false, turn: true} {
+			var table lease.Table
+			var index uint64
+			ask := func(ms int, id string, turn int) bool {
+				index++
+				data := fmt.Appendf(nil, `{"lease":"acquire","name":"a","holder":%q,"id":%[1]q,"ttl_ms":1000,"turn_ms":%d}`, id, turn)
+				return table.Apply(tidewater.Command{Index: index, Time: at(ms), LeaseTime: at(ms), Format: 6, Data: data}) == nil
+			}
+			ask(0, "holder", 0)
+			ask(0, "dead", 2000)
+			ask(0, "slow", turn)
+			if joins {
+				ask(freed+after-1000, "short", 2000)
+			}
+			if got := ask(freed+after, "short", 0); got != want {
+				t.Errorf("%d ms after the lease's end, a caller (in line: %v) gets the name: %v", after, joins, got)
+			}
+		}
+	}
+}
