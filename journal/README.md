@@ -575,3 +575,40 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2854](2854-stale-snapshots-at-a-node-in-touch.md): A node that seemed in touch had a stale list of snapshots (W13)
 - [2855](2855-a-lock-outlived-its-owner.md): A lock outlived its owner
 - [2856](2856-two-rare-failures.md): Two rare failures, found and not fixed
+- [2900](2900-a-half-copied-archive-of-two-epochs.md): A half-copied archive of two epochs was begun anew
+- [2901](2901-one-old-archive-ended-all-looks.md): One archive of v0.4.0 ended the looks at all
+- [2902](2902-a-single-run-beside-a-hung-store.md): A single run waited for another archive's store
+- [2903](2903-a-move-among-eight-archives.md): With eight archives, new credentials could not register
+- [2904](2904-verify-failed-after-a-revocation.md): `verify` failed for a minute after a revocation
+- [2905](2905-what-looks-and-marks-cannot-do.md): What looks and marks cannot do
+- [2906](2906-an-emptied-store-could-not-begin-anew.md): No new archive could begin where one was deleted
+- [2907](2907-a-sleeping-store-stopped-the-retention.md): A store that had to wake up stopped the retention
+- [2908](2908-trim-waited-for-a-hung-store.md): `trim` waited for a hung store, and then answered with old looks
+- [2909](2909-a-copy-without-its-first-epochs.md): `verify` passes a copy that lacks all of its first epochs
+- [2920](2920-votes-ran-ahead-of-blocks-on-a-low-disk.md): Votes ran ahead of blocks on a low disk
+- [2921](2921-history-was-held-back-on-every-line.md): History was held back on every line
+- [2940](2940-a-join-before-the-first-snapshot.md): A join before the first snapshot
+- [2941](2941-a-cluster-that-ended-before-its-test.md): A cluster that ended before its test
+- [2942](2942-an-audit-without-processors.md): An audit without processors
+- [2943](2943-marks-that-moved.md): Marks that moved
+- [2960](2960-an-alias-for-a-read-index.md): An alias for a read index: built, broken and undone
+- [2961](2961-ready-beside-a-minority.md): A restarted receiver was ready beside a minority
+- [2962](2962-a-short-wait-jumped-the-line.md): A short wait took a name before a live waiter
+- [2963](2963-a-late-release-of-a-lease-of-format-5.md): A late release did not end the attempt of a lease of format 5
+- [2964](2964-wrong-answers-to-readers-that-stay.md): Wrong answers to readers that stay open
+- [2965](2965-a-waiter-got-a-share-of-its-turn.md): A waiter behind a dead one got only a share of its turn
+- [2966](2966-a-short-wait-cut-a-turn.md): A short wait took a name within a waiter's turn
+- [2980](2980-a-format-that-a-restore-outranks.md): A format that a restore outranks
+- [2981](2981-keep-latest-and-a-file-that-was-taken-out.md): `revoke --keep-latest` revoked a core whose file was taken out
+- [2982](2982-renew-took-silence-for-an-upgrade.md): `renew` took silence for an upgrade
+- [2983](2983-a-spare-after-an-interrupted-removal.md): A spare after an interrupted removal
+- [2984](2984-the-audit-signed-its-own-restores.md): The audit signed its own restores
+- [2985](2985-restores-by-two-releases.md): Restores by two releases
+- [3000](3000-a-race-in-a-parcel.md): A data race in a parcel
+- [3001](3001-a-test-that-left-its-scene-to-chance.md): A test that left its scene to chance
+- [3002](3002-what-a-name-needs.md): More ways past a named worker (L8)
+- [3003](3003-a-command-of-two-bytes-on-a-disk.md): Tests looked for two bytes on a disk
+- [3020](3020-frozen-ticks-of-a-stuck-core.md): A receiver that heard only a stuck core stalled its new readers
+- [3021](3021-the-way-back-hid-the-restore.md): After the way back from `finalize`, a running reader never heard of the restore
+- [3040](3040-the-check-missed-old-programs.md): `finalize --check` missed an old writer and an old worker
+- [3041](3041-found-blamed-the-backup.md): `found` blamed the backup for what two releases had done
