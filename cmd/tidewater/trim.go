@@ -39,13 +39,13 @@ func (c *trimCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var outcomes []admin.Outcome
-	trim := func() error {
+	trim := func(ctx context.Context) error {
 		// One core's word is enough, since the trim is in the log.
 		outcomes = client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot)
 		return refusalIn(outcomes)
 	}
 	if len(report.Archives) == 0 {
-		err = trim()
+		err = trim(ctx)
 	} else {
 		err = remote.New(ctx, client.Credentials, nil, cluster.cores).ConfirmDuring(ctx, c.Before, s3.OrFolder, saySlow, trim)
 	}

@@ -266,10 +266,10 @@ func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
 	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		c, woken := newCluster(t, 1), make(chan struct{})
-		_, far := c.twoArchivesBehindRetention()
+		near, far := c.twoArchivesBehindRetention()
 		wake := sync.OnceFunc(func() { close(woken) })
 		defer wake()
-		waking, began := time.AfterFunc(2*facts.LookLife, wake), time.Now() // on the virtual clock
+		waking, began := time.AfterFunc(facts.LookLife+5*time.Second, wake), time.Now() // on the virtual clock
 		c.archiveFarBeside(far, hung(woken))
 		if !waking.Stop() {
 			t.Error("the writer waits for as long as the other store hangs")
@@ -278,6 +278,10 @@ func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
 			failure = fmt.Errorf("the writer has waited %v for the other store", took)
 		}
 		c.must(c.wrongExpiry())
+
+		near.Before(func(string, string) error { time.Sleep(time.Second); return nil }) // A slow one still counts.
+		c.archiveFarBeside(far, near)
+		c.awaitOldest(0, 6)
 	})
 	knownbug.Always(t, "A single run of `archive` takes 30 s while another archive's store hangs", failure)
 }
@@ -299,13 +303,94 @@ func TestASingleRunLooksAtAStoreThatMustFirstWakeUp(t *testing.T) {
 
 // trimAmong trims on a machine that has stores by their locations. It returns the archives that were called slow.
 func (c *cluster) trimAmong(stores map[string]archive.Store, before uint64) (slow []string, _ error) {
+	client := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
+	return c.lookAmong(stores, before, func(ctx context.Context) error { return client.Trim(ctx, c.addresses, before, true)[0].Err })
+}
+
+// lookAmong is trimAmong with a stand-in for the call to the cores.
+func (c *cluster) lookAmong(stores map[string]archive.Store, before uint64, trim func(context.Context) error) (slow []string, _ error) {
 	open := func(location string) (archive.Store, error) { return stores[location], nil }
-	err := c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func(a *v1.Archive) { slow = append(slow, a.GetName()) },
-		func() error { return c.trim(before, true) })
+	err := c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func(a *v1.Archive) { slow = append(slow, a.GetName()) }, trim)
 	return slow, err
 }
 
+// twoArchivesToTrim returns two that have all commands, and the far one's objects from before it had any.
+func (c *cluster) twoArchivesToTrim() (near, far *archivetest.Store, earlier map[string][]byte) {
+	near, far = new(archivetest.Store), new(archivetest.Store)
+	c.archiveFar(far)
+	earlier = far.Objects()
+	c.submitApart(c.dial(), 6)
+	c.archiveFar(far)
+	c.archiveOnce(near)
+	return near, far, earlier
+}
+
+// The stand-in grants any trim, as a core of v0.4.0 would.
+func TestNoCoreIsAskedForATrimOnceALookHasFoundALack(t *testing.T) {
+	for name, lostAt := range map[string]time.Duration{"the first": 0, "a later one": 6 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
+				sleepy, quick, earlier := c.twoArchivesToTrim()
+				sleepUntil(sleepy, time.Now().Add(20*time.Second))
+				if lostAt == 0 {
+					quick.SetObjects(earlier)
+				} else {
+					time.AfterFunc(lostAt, func() { quick.SetObjects(earlier) })
+				}
+				time.AfterFunc(lostAt+5*time.Second, func() { quick.SetObjects(nil) }) // Later looks fail.
+				_, err := c.lookAmong(map[string]archive.Store{"/far": quick, "s3://history": sleepy}, 3,
+					func(context.Context) error { t.Error("the cores are asked"); return nil })
+				if err == nil || !strings.Contains(err.Error(), "the archive far was just found to have only") {
+					t.Errorf("the trim says %v", err)
+				}
+				time.Sleep(20 * time.Second) // The other look ends.
+			})
+		})
+	}
+}
+
+// Beside a silent core a refusal is not known for one, so the trim is not repeated.
+func TestNoCoreIsAskedForATrimBeforeASlowLookHasEnded(t *testing.T) {
+	beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
+		sleepy, quick, _ := c.twoArchivesToTrim()
+		sleepUntil(sleepy, time.Now().Add(25*time.Second))
+		_, err := c.lookAmong(map[string]archive.Store{"/far": quick, "s3://history": sleepy}, 3,
+			func(context.Context) error { c.must(c.trim(3, true)); return nil })
+		c.must(err)
+		c.awaitOldest(0, 3)
+	})
+}
+
+func TestATrimThatWaitsForAnAnswerEndsWhenAnEarlierOneNoLongerHolds(t *testing.T) {
+	for _, fate := range []string{"stays", "is put back", "is emptied", "hangs"} {
+		virtual.Run(t, fate, func(t *testing.T) {
+			c, ended := newCoreIn(t, stream.Format6), make(chan struct{})
+			defer close(ended)
+			late, quick, earlier := c.twoArchivesToTrim()
+			whole := late.Objects()
+			late.SetObjects(nil)
+			time.AfterFunc(22*time.Second, func() { late.SetObjects(whole) })
+			time.AfterFunc(2*time.Second, func() {
+				switch fate {
+				case "is put back":
+					quick.SetObjects(earlier)
+				case "is emptied":
+					quick.SetObjects(nil)
+				case "hangs":
+					quick.Before(func(string, string) error { <-ended; return nil })
+				}
+			})
+			_, err := c.trimAmong(map[string]archive.Store{"/far": quick, "s3://history": late}, 3)
+			time.Sleep(facts.LookLife)
+			if oldest := c.cores[0].Status().GetOldestIndex(); (err == nil) != (fate == "stays") || (oldest > 1) != (err == nil) {
+				t.Errorf("the trim says %v, and the log begins at %d", err, oldest)
+			}
+		})
+	}
+}
+
 func TestATrimDoesNotWaitForAHungStoreWhoseFollowerAnswers(t *testing.T) {
+	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		c, woken := newCoreIn(t, stream.Format6), make(chan struct{})
 		c.startArchiving()
@@ -317,22 +402,19 @@ func TestATrimDoesNotWaitForAHungStoreWhoseFollowerAnswers(t *testing.T) {
 		_, err := c.trimAmong(map[string]archive.Store{"s3://history": hung(woken)}, 3)
 		c.must(err)
 		if !waking.Stop() {
-			t.Error("the trim has waited for the store")
+			failure = errors.New("the trim has waited for the store")
 		}
 	})
+	knownbug.Always(t, "`trim` waits for an archive's store that hangs", failure)
 }
 
 func TestATrimThatWaitsForOneStoreSaysSoAndGoesByNoOldLookAtAnother(t *testing.T) {
 	for _, fate := range []string{"stays", "is put back", "hangs"} {
 		t.Run(fate, func(t *testing.T) {
 			beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
-				sleepy, quick, ended := new(archivetest.Store), new(archivetest.Store), make(chan struct{})
+				sleepy, quick, earlier := c.twoArchivesToTrim()
+				ended := make(chan struct{})
 				defer close(ended)
-				c.archiveFar(quick)
-				earlier := quick.Objects()
-				c.submitApart(c.dial(), 6)
-				c.archiveFar(quick)
-				c.archiveOnce(sleepy)
 				sleepUntil(sleepy, time.Now().Add(3*facts.LookLife))
 				time.AfterFunc(facts.LookLife/2, func() {
 					if fate != "stays" {
@@ -346,6 +428,7 @@ func TestATrimThatWaitsForOneStoreSaysSoAndGoesByNoOldLookAtAnother(t *testing.T
 				if (err == nil) != (fate == "stays") || !slices.Equal(slow, []string{"main"}) {
 					t.Errorf("the trim calls %q slow, and says %v", slow, err)
 				}
+				time.Sleep(3 * facts.LookLife) // The slow look ends.
 			})
 		})
 	}

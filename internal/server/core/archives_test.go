@@ -516,7 +516,7 @@ func deleteObjects(objects *archivetest.Store, part string) {
 func (c *cluster) trimBeside(objects archive.Store, before uint64) error {
 	open := func(string) (archive.Store, error) { return objects, nil }
 	return c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func(*v1.Archive) {},
-		func() error { return c.trim(before, true) })
+		func(context.Context) error { return c.trim(before, true) })
 }
 
 func TestTheCoresDeleteNothingThatAnArchiveHasLostSinceItsReport(t *testing.T) {

@@ -149,6 +149,17 @@ func TestAFirstWriterThatIsKilledLeavesANewArchive(t *testing.T) {
 	}
 }
 
+func TestAWriterEmptiesAMarkThatAnotherFirstWriterHasPutLate(t *testing.T) {
+	b := newTrimmedBed(t, false, 9)
+	b.write()
+	b.set(".new", []byte("This archive has no blocks yet.\n"))
+	b.write()
+	b.store.SetObjects(cutCopies(b.store.Objects(), `^(0|archive$)`)[" ^(0|archive$)"])
+	if err := b.writeUnregistered(); err == nil || !strings.Contains(err.Error(), "lacks the commands 1 to 16") {
+		t.Fatalf("the writer of a copy without the epoch says %v", err)
+	}
+}
+
 // ghostly is a store that goes on listing the folders of objects that it once had.
 type ghostly struct {
 	*archivetest.Store

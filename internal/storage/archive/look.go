@@ -69,6 +69,8 @@ func (w *Writer) answerForAll(ctx context.Context) error {
 	if err := w.Registry.ConfirmOthers(ctx, w.id); err != nil {
 		w.logger().Info("the cores' retention needs a writer with --follow for another archive", "cause", err)
 	}
+	// To look at the others is not to be away, or the next answer would end those very looks.
+	w.answeredAt = time.Now()
 	return w.answer(ctx) // An earlier run's look may have ended only now.
 }
 

@@ -140,6 +140,11 @@ func (s *session) resume(ctx context.Context) error {
 	if s.noted.receipt, err = has(ctx, s.store, s.receipt()); err != nil {
 		return err
 	}
+	if s.noted.receipt { // Of two first writers, one may have put the mark after the other had emptied it.
+		if err := s.emptyNewMark(ctx); err != nil {
+			return err
+		}
+	}
 	newest, err := s.lastRun(ctx, s.forks[len(s.forks)-1])
 	if err != nil {
 		return err
