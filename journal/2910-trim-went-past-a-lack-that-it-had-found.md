@@ -10,7 +10,8 @@ a refusal, so it did not ask again.
 and calls off a call that is under way. A call is not repeated once a look that has answered no longer counts.
 
 **Cost.** `trim` again waits for a hung store although a follower would answer. Test, expected to fail: `TestATrimDoesNotWaitForAHungStoreWhoseFollowerAnswers`.
-An outdated copy at the archive's location on the operator's machine now stops a trim in format 6 too. A loss in the seconds between the last look and the decision is still not seen.
+An outdated copy at the archive's location on the operator's machine now stops a trim in format 6 too. Test, expected to fail: `TestATrimTakesAFollowersWordOverAnOutdatedCopy`.
+A loss in the seconds between the last look and the decision is still not seen.
 
 **Not chosen.** One early call, with only followers' answers. Beside a silent core its outcome is unknown, so a later "nothing was trimmed" could be wrong.
 

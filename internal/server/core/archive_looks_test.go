@@ -408,6 +408,20 @@ func TestATrimDoesNotWaitForAHungStoreWhoseFollowerAnswers(t *testing.T) {
 	knownbug.Always(t, "`trim` waits for an archive's store that hangs", failure)
 }
 
+func TestATrimTakesAFollowersWordOverAnOutdatedCopy(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, outdated := newCoreIn(t, stream.Format6), new(archivetest.Store)
+		outdated.SetObjects(c.startArchiving().Objects())
+		deleteObjects(outdated, "places/")
+		c.submitApart(c.dial(), 6)
+		time.Sleep(15 * time.Second)
+		failure = c.trimBeside(outdated, 3)
+		c.must(c.trimBeside(new(archivetest.Store), 3))
+	})
+	knownbug.Always(t, "`trim` refuses beside an outdated copy of an archive", failure)
+}
+
 func TestATrimThatWaitsForOneStoreSaysSoAndGoesByNoOldLookAtAnother(t *testing.T) {
 	for _, fate := range []string{"stays", "is put back", "hangs"} {
 		t.Run(fate, func(t *testing.T) {
