@@ -30,8 +30,7 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 		return
 	}
 	defer client.Close()
-	longWait := patience / 2 // until one is acknowledged, so that a slow machine too has a snapshot to check
-	for w.pace(upTo(random, 1500*time.Millisecond)) {
+	for first := true; w.pace(upTo(random, 1500*time.Millisecond)); {
 		state := make([]byte, 8+random.IntN(1<<(10+random.IntN(12))))
 		for i := range state {
 			state[i] = byte(random.Uint32())
@@ -41,8 +40,12 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 		if p.Index == 0 {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(w.ctx, pick(random, []time.Duration{30 * time.Millisecond, longWait, longWait}))
-		if random.IntN(2) == 0 {
+		wait, put := pick(random, []time.Duration{30 * time.Millisecond, 3 * time.Second, 3 * time.Second}), random.IntN(2) == 0
+		if first { // One is sound and patient, so that a run does not lack a snapshot by chance.
+			first, wait, put = false, patience/2, false
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, wait)
+		if put {
 			p.Core = pick(random, w.cores)
 			w.putSnapshot(ctx, random, &p, epoch, state)
 		} else if _, err := client.PublishSnapshot(ctx, tidewater.Position{Index: p.Index + 1, Epoch: epoch}, bytes.NewReader(state)); err == nil {
@@ -53,9 +56,7 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 			w.trouble("a snapshot at the acknowledged index %d was refused: %v", p.Index, err)
 		}
 		cancel()
-		if p.Return = now(); p.Outcome == history.Committed {
-			longWait = 3 * time.Second
-		}
+		p.Return = now()
 		w.write(func(h *history.History) { h.Publications = append(h.Publications, p) })
 	}
 }

@@ -8,10 +8,12 @@ A model ran it on crowded processors. No run broke a promise of order or durabil
 | --- | --- |
 | One, two runs | No recovery within 90 s, [as known](607-a-storm-of-handshakes.md) |
 | Three | After 300 s, a core that had lost its disk was at index 97,000 of 120,000 when its 90 s ended, and still moving. One snapshot had been acknowledged |
-| Three, with the fix below | Passed in 463 s, with recoveries of over 80 s. Three snapshots were acknowledged |
+| Three, with the longer wait below | Passed in 463 s, with recoveries of over 80 s. Three snapshots were acknowledged |
 
 **Cause.** Its 22 nodes fill three processors. The load goes by the clock, so a slow run has a longer log, which each empty disk must fetch.
 The limits stay. On four busy processors it passed in 130 s, so it needs about that many.
 
 **A second way to fail** was close. A run must have a snapshot acknowledged, and each publication got 3 s at most.
-Now those wait for 45 s until one has succeeded.
+For a while those waited for 45 s until one had succeeded. A second reader, a model, showed that this was looser: a build whose every publication
+takes over 3 s would pass, and fewer publications meet a fault. So the 3 s are back, and only a run's first publication is patient,
+much as that reader proposed. With none patient, three runs on a busy machine had 3, 5 and 6 snapshots, which is too close to none.
