@@ -80,19 +80,53 @@ func TestAFormatBesideTheAuthorityWaitsForFoundAfterARestore(t *testing.T) {
 }
 
 func TestFoundFailsBesideAFormatThatARestoreOutranks(t *testing.T) {
-	for _, seen := range []bool{true, false} {
-		t.Run(fmt.Sprint("found has seen the restore=", seen), func(t *testing.T) {
+	found := func(s *site) { succeeds(s.t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String()) }
+	for name, before := range map[string]func(*site){
+		"found has not seen the restore": (*site).restoreBySelf,
+		"found has seen it":              func(s *site) { s.restoreBySelf(); found(s) },
+		"the last manifest does not show it": func(s *site) {
+			s.kill(3)
+			s.restore(0, 1, 2)
+			found(s)
+			s.signUnusedFormat()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			if s.restoreBySelf(); seen {
-				succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
-			}
+			before(s)
 			s.formatElsewhere()
 			s.submit("doomed")
 			fails(t, "format --authority", "", "found", "--dir", s.Dir)
 			s.redo([]int{0, 1, 2}, "format", "--authority", s.Dir)
-			succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+			found(s)
 		})
 	}
+}
+
+// signUnusedFormat leaves the authority as a "found" does whose signature comes just after a format has founded itself.
+func (s *site) signUnusedFormat() {
+	succeeds(s.t, "", "format", "--data-dir", s.t.TempDir(), "--authority", s.Dir, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
+}
+
+func TestFoundPassesAfterAFormatWasSignedInVain(t *testing.T) {
+	s := newSite(t)
+	s.signUnusedFormat()
+	s.submit("goes on")
+	succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+}
+
+func TestFoundFailsBesideAFormatThatASignedOneOutranks(t *testing.T) {
+	s := newSite(t)
+	s.kill(3)
+	s.redo([]int{0, 1, 2}, "format", "--authority", s.Dir)
+	s.submit("signed")
+	s.formatElsewhere()
+	s.submit("doomed")
+	var failure error
+	if out := finish(t, program(t, "found", "--dir", s.Dir, "--timeout", testPatience.String()), ""); !strings.Contains(out.stderr, "outranks") {
+		failure = fmt.Errorf("found says %q", out.stdout+out.stderr)
+	}
+	knownbug.Always(t, "After a restore, a `format` away from the authority can lose what it acknowledges", failure)
 }
 
 func TestAFormatAfterARestoreIsNotFoundedUnsigned(t *testing.T) {

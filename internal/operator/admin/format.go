@@ -86,7 +86,7 @@ func (r Report) CannotRead(format uint32) (whom []string) {
 				note(who, reads)
 			case reads == 0 && p.GetNextIndex() == 0:
 				doubt(who, "it has not run since its receiver started")
-			case p.GetShort(): // The format is only that of the other workers.
+			case reads > 0 && p.GetShort(): // The format is only that of the others. Workers that decode no blocks may be short for good.
 				doubt(who, fmt.Sprintf("a worker is missing; upgrade and start all of them, or run 'tidewater retire %s'",
 					Plain(n.Name+"/"+p.GetName())))
 			}

@@ -1,10 +1,15 @@
 package admin
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
 func TestOnlyCoresThatVoteTellTheFormatInForce(t *testing.T) {
@@ -16,14 +21,45 @@ func TestOnlyCoresThatVoteTellTheFormatInForce(t *testing.T) {
 	}
 }
 
+// objections returns what the check of format 6 says of a depot's subscriptions.
+func objections(names ...*v1.Progress) string {
+	r := Report{Nodes: []Node{{Name: "depot", Detail: Detail{NodeStatus: &v1.NodeStatus{ReadsFormat: 6}}}}}
+	others := len(r.CannotRead(6))
+	r.Nodes[0].Detail.Progress = names
+	return strings.Join(r.CannotRead(6)[others:], "\n")
+}
+
 func TestAMissingWorkerMayNotReadTheNextFormat(t *testing.T) {
-	for _, others := range []uint32{0, 6} {
-		name := &v1.Progress{Name: "billing", NextIndex: 7, ReadsFormat: others}
-		r := Report{Nodes: []Node{{Name: "depot", Detail: Detail{NodeStatus: &v1.NodeStatus{ReadsFormat: 6, Progress: []*v1.Progress{name}}}}}}
-		whole := r.CannotRead(6)
-		name.Short = true
-		if short := r.CannotRead(6); len(short) != len(whole)+1 || !strings.Contains(short[len(whole)], "tidewater retire depot/billing") {
-			t.Errorf("the check says %q with all workers, and %q without one", whole, short)
-		}
+	whole := objections(&v1.Progress{Name: "billing", NextIndex: 7, ReadsFormat: 6})
+	short := objections(&v1.Progress{Name: "billing", NextIndex: 7, ReadsFormat: 6, Short: true})
+	if whole != "" || !strings.Contains(short, "tidewater retire depot/billing") {
+		t.Errorf("the check says %q with all workers, and %q without one", whole, short)
 	}
+}
+
+func TestWorkersWithoutAnInstanceNeedNothingForTheNextFormat(t *testing.T) {
+	if said := objections(&v1.Progress{Name: "billing", NextIndex: 7, Subscribers: 1, Short: true}); said != "" {
+		t.Errorf("the check says %q", said)
+	}
+}
+
+func TestAWorkerInJSONHidesNoStoppedOldWorkerFromTheCheck(t *testing.T) {
+	var before, after v1.NodeStatus
+	synctest.Test(t, func(*testing.T) {
+		board := progress.NewBoard()
+		old := board.Open(progress.Subscriber{Name: "billing", Holder: "app", Instance: 1, ReadsFormat: 5}, progress.Position{Index: 7})
+		board.Open(progress.Subscriber{Name: "billing", Holder: "app", Instance: 2}, progress.Position{Index: 7})
+		board.Describe(&before, progress.Stream{})
+		old.Close()
+		time.Sleep(time.Minute)
+		board.Describe(&after, progress.Stream{})
+	})
+	if said := objections(before.GetProgress()...); !strings.Contains(said, "reads up to format 5") {
+		t.Errorf("while the old worker runs, the check says %q", said)
+	}
+	var failure error
+	if objections(after.GetProgress()...) == "" {
+		failure = errors.New("the check passes, although the name lacks its worker of v0.4.0")
+	}
+	knownbug.Always(t, "`finalize --check` can miss an old program that is stopped", failure)
 }

@@ -255,8 +255,10 @@ func (f *founder) checkNotOutranked(history record.History) error {
 	if err != nil {
 		return err
 	}
-	// Nobody tells the authority of the founding of what it has signed into folders. Only a restore of this very epoch may have been given up.
-	outranked := history.Manifest.Rank == record.FirstRank && last.Rank > record.FirstRank && last.Origin.Parent != history.Epoch.Number
+	// Nobody tells the authority whether what it has signed was founded. A restore of this very epoch may have been
+	// given up, and the signature of a format may have come just after these cores had founded it without.
+	restoredAnother := last.Origin.Parent != 0 && last.Origin.Parent != history.Epoch.Number
+	outranked := history.Manifest.Rank == record.FirstRank && restoredAnother
 	err = f.folder.updatePast(func(past *record.Past) { outranked = outranked || past.Outranks(history) })
 	if outranked {
 		return errors.New("the authority has signed for a history that outranks the one that these cores serve, and they stop for good once any node tells of its founding. " +

@@ -96,15 +96,15 @@ func (f *Folder) spareWaits(own identity.Certificate) bool {
 }
 
 // noteFormer is for a core whose file is about to give way to a spare's. It needs the lock.
-func (f *Folder) noteFormer(core string) error {
+func (f *Folder) noteFormer(core string, spareSince uint64) error {
 	noted, err := f.issues()
 	if err != nil {
 		return err
 	}
 	last := noted[identity.FoldName(core)]
-	last.Former = time.Time{} // The record alone may be old, since v0.4.0 does not keep it.
+	last.Former = formerFile{} // The record alone may be old, since v0.4.0 does not keep it.
 	if _, _, err := f.certificate(core); err == nil {
-		last.Former = f.issuedTo(core, noted).UTC()
+		last.Former = formerFile{f.issuedTo(core, noted).UTC(), spareSince}
 	}
 	noted[identity.FoldName(core)] = last
 	return f.saveIssues(noted)
@@ -113,12 +113,14 @@ func (f *Folder) noteFormer(core string) error {
 // isUnusedSpare reports whether a core's file is a spare's, unless the folder or some credentials know all earlier machines
 // as revoked. If their last issue is not on record, that takes the revocation which the spare brings.
 func (f *Folder) isUnusedSpare(core string, knowing *identity.Credentials) bool {
-	if f.spareOf(core).Since == 0 {
+	since := f.spareOf(core).Since
+	if since == 0 {
 		return false
 	}
 	noted, _ := f.issues() // Without it, the spare's revocation decides.
-	former := identity.Peer{Name: core, Issued: noted[identity.FoldName(core)].Former}
-	if former.Issued.IsZero() {
+	file := noted[identity.FoldName(core)].Former
+	former := identity.Peer{Name: core, Issued: file.Issued}
+	if file.SpareSince != since {
 		brought, _ := f.carriedRevocation(core)
 		former.Issued = time.Unix(0, cmp.Or(brought.UpTo, math.MaxInt64))
 	}

@@ -31,10 +31,15 @@ type lastIssue struct {
 	Allow   []string      `json:"allow,omitempty"`
 	Publish []string      `json:"publish,omitempty"`
 	Spare   bool          `json:"spare,omitempty"`
-	// Former is when the last file before the latest spare's was issued, if the folder had that file.
-	Former time.Time `json:"former,omitzero"`
+	Former  formerFile    `json:"before_spare,omitzero"`
 	// Narrowing is set while the earlier files are yet to be revoked.
 	Narrowing narrowing `json:"narrowing,omitzero"`
+}
+
+// formerFile is when the last file before one spare's was issued. It says nothing of any other spare.
+type formerFile struct {
+	Issued     time.Time `json:"issued"`
+	SpareSince uint64    `json:"spare_since"`
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

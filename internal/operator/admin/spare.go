@@ -46,7 +46,7 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 		return err
 	}
 	revocations := slices.Concat(earlier, revocation)
-	if err := f.noteFormer(request.Name); err != nil {
+	if err := f.noteFormer(request.Name, since); err != nil {
 		return err
 	}
 	dated := []identity.Request{request}

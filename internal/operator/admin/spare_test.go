@@ -136,3 +136,44 @@ func TestKeepingAnUnusedSparesFileRevokesNoMachineWhoseFileWasTakenOut(t *testin
 		check(t, err)
 	}
 }
+
+// runningSpare returns a folder whose core "a" runs on a spare, and an operator who has heard of that.
+func runningSpare(t *testing.T) (*Folder, *identity.Credentials) {
+	f, err := CreateFolder(t.TempDir(), "test", []string{"a"})
+	check(t, err)
+	operator := holderIn(t, f, FirstOperator)
+	check(t, f.Replace(identity.Request{Name: "a"}, "runs:7400"))
+	_, err = operator.AddRevocations(holderIn(t, f, "a").Revocations())
+	check(t, err)
+	return f, operator
+}
+
+func TestKeepingTheFileOfASpareThatTheRecordLacksRevokesNoRunningMachine(t *testing.T) {
+	f, operator := runningSpare(t)
+	noted, err := f.issues()
+	check(t, err)
+	check(t, f.Replace(identity.Request{Name: "a"}, "unused:7400"))
+	check(t, f.saveIssues(noted)) // as v0.4.0 leaves it
+	if _, err := f.Revoke(operator, []string{"a"}, true); err == nil || !strings.Contains(err.Error(), "unused spare") {
+		t.Errorf("before the second spare has started: %v", err)
+	}
+}
+
+func TestAKeyIsRotatedAfterASpareWasDiscarded(t *testing.T) {
+	f, operator := runningSpare(t)
+	oldKey := holderIn(t, f, "a").Self()
+	running, err := os.ReadFile(f.CredentialsFile("a"))
+	check(t, err)
+	check(t, f.Replace(identity.Request{Name: "a"}, "unused:7400"))
+	discarded := holderIn(t, f, "a").Self()
+	check(t, os.WriteFile(f.CredentialsFile("a"), running, 0o600))
+	check(t, f.Issue(identity.Request{Role: identity.Core}, []string{"a"}, true))
+	revocations, err := f.Revoke(operator, []string{"a"}, true)
+	check(t, err)
+	_, err = operator.AddRevocations(revocations)
+	check(t, err)
+	old, spare, kept := operator.CheckRevoked(oldKey), operator.CheckRevoked(discarded), operator.CheckRevoked(holderIn(t, f, "a").Self())
+	if old == nil || spare == nil || kept != nil {
+		t.Errorf("the old key: %v; the discarded spare: %v; the new key: %v", old, spare, kept)
+	}
+}
