@@ -39,3 +39,6 @@ Now every named guest holds, also in a last report, and so does every name that 
 That test also measured the cost of the survey: beside a paused core, a retention of 2 s kept up to 14 s.
 
 **Open.** A guest is in no roster, so a standby that restarts forgets it until it calls again. To log guests would need a rule for who retires them.
+
+A third test, by a model, met the silent standby's hold for a worker that had gone home since. No core can tell that from a worker that is still waiting for the standby, so it stays.
+Status now names the standby, which is what `retire` takes.

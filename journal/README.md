@@ -585,6 +585,9 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2907](2907-a-sleeping-store-stopped-the-retention.md): A store that had to wake up stopped the retention
 - [2908](2908-trim-waited-for-a-hung-store.md): `trim` waited for a hung store, and then answered with old looks
 - [2909](2909-a-copy-without-its-first-epochs.md): `verify` passes a copy that lacks all of its first epochs
+- [2910](2910-trim-went-past-a-lack-that-it-had-found.md): `trim` went past a lack that it had found
+- [2911](2911-a-late-mark-of-a-new-archive.md): An archive with blocks kept the mark of a new one
+- [2912](2912-a-single-run-ended-its-own-look.md): A single run ended its own look at a slow store
 - [2920](2920-votes-ran-ahead-of-blocks-on-a-low-disk.md): Votes ran ahead of blocks on a low disk
 - [2921](2921-history-was-held-back-on-every-line.md): History was held back on every line
 - [2940](2940-a-join-before-the-first-snapshot.md): A join before the first snapshot
@@ -604,10 +607,14 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [2983](2983-a-spare-after-an-interrupted-removal.md): A spare after an interrupted removal
 - [2984](2984-the-audit-signed-its-own-restores.md): The audit signed its own restores
 - [2985](2985-restores-by-two-releases.md): Restores by two releases
+- [2986](2986-found-condemned-a-healthy-cluster.md): `found` condemned a healthy new cluster
+- [2987](2987-the-check-never-passed-beside-json-workers.md): `finalize --check` never passed beside workers without an `instance`
+- [2988](2988-keep-latest-trusted-another-spares-note.md): `revoke --keep-latest` trusted the note of another spare
 - [3000](3000-a-race-in-a-parcel.md): A data race in a parcel
 - [3001](3001-a-test-that-left-its-scene-to-chance.md): A test that left its scene to chance
 - [3002](3002-what-a-name-needs.md): More ways past a named worker (L8)
 - [3003](3003-a-command-of-two-bytes-on-a-disk.md): Tests looked for two bytes on a disk
+- [3004](3004-retries-kept-a-free-name-from-each-other.md): Retries kept a free name from each other
 - [3020](3020-frozen-ticks-of-a-stuck-core.md): A receiver that heard only a stuck core stalled its new readers
 - [3021](3021-the-way-back-hid-the-restore.md): After the way back from `finalize`, a running reader never heard of the restore
 - [3040](3040-the-check-missed-old-programs.md): `finalize --check` missed an old writer and an old worker

@@ -54,11 +54,14 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	}
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
-	grant, err := c.takeInTurn(ctx, patient, &r)
-	if kept, rejected := errors.AsType[*HeldError](err); rejected && kept.Lease.Token == 0 && millis(claim.Patience) < r.TurnMillis {
-		last := r // It could outwait no notice, so it asks as one who does not wait.
+	grant, waited, err := c.takeInTurn(ctx, patient, &r)
+	// It asks once more, as one who does not wait, if it could outwait no notice. So does one that stays in line, or the
+	// next would have to outwait it. An answer that came too late to wait on may have followed an outage, and others go first.
+	asksAgain := millis(claim.Patience) < r.TurnMillis || claim.ID != "" && waited
+	if kept, rejected := errors.AsType[*HeldError](err); rejected && kept.Lease.Token == 0 && asksAgain {
+		last := r
 		last.TurnMillis = 0
-		grant, err = c.takeInTurn(ctx, patient, &last)
+		grant, _, err = c.takeInTurn(ctx, patient, &last)
 	}
 	if _, rejected := errors.AsType[*HeldError](err); err != nil && claim.ID == "" && (r.TurnMillis > 0 || !rejected) {
 		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL, err)
@@ -66,30 +69,32 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	return grant, err
 }
 
-func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (Grant, error) {
+// takeInTurn also reports whether its patience ended in a wait, and not in a request.
+func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, waited bool, _ error) {
 	for overtaken := false; ; {
 		if patient.Err() == nil {
 			// To take its turn, a caller must learn of it and get a command through.
 			r.TurnMillis = millis(min(max(delivery, 2*c.lag.lasting()), maxTurn))
 		}
 		if err := c.checkID(ctx, *r); err != nil {
-			return Grant{}, err
+			return Grant{}, false, err
 		}
 		asked := time.Now()
 		l, err := c.obtain(ctx, *r)
 		if overtaken && errors.Is(err, tidewater.ErrRefused) { // That says nothing of the request before.
-			return Grant{}, fmt.Errorf("%w: %w, and its repeat was refused: %s", tidewater.ErrUnknown, errOvertaken, err.Error())
+			return Grant{}, false, fmt.Errorf("%w: %w, and its repeat was refused: %s", tidewater.ErrUnknown, errOvertaken, err.Error())
 		}
 		if overtaken = errors.Is(err, errOvertaken); overtaken && c.running(ctx) {
 			continue
 		}
 		if _, rejected := errors.AsType[*HeldError](err); !rejected || r.TurnMillis == 0 {
-			return Grant{l, asked}, err
+			return Grant{l, asked}, false, err
 		}
+		waits := patient.Err() == nil
 		if failure := c.awaitTurn(patient, r.Name, r.ID); failure != nil && patient.Err() != nil && ctx.Err() == nil {
-			return Grant{}, err
+			return Grant{}, waits, err
 		} else if failure != nil {
-			return Grant{}, failure
+			return Grant{}, false, failure
 		}
 	}
 }

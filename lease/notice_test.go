@@ -233,3 +233,20 @@ func TestNoShortWaitCutsTheTurnOfAWaiterBehindADeadOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAttemptsThatWaitAsLongAsATurnKeepNoNameFromTheNext(t *testing.T) {
+	for _, patience := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second} {
+		simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
+			const held = 30 * time.Second
+			if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "first", TTL: held}); err != nil {
+				t.Fatal(err)
+			}
+			for run, began := 0, time.Now(); time.Since(began) < 2*held; run++ {
+				if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "job", TTL: time.Hour, ID: fmt.Sprint("job", run), Patience: patience}); err == nil {
+					return
+				}
+			}
+			t.Errorf("no attempt with a patience of %v got the name, which nobody else wants", patience)
+		})
+	}
+}

@@ -45,7 +45,7 @@ func (r Report) needs(expected map[string][]string) (all []need) {
 			all = append(all, n.needOf(subscription))
 		}
 		if p := n.lastWord().GetSlowestGuest(); p != nil {
-			all = append(all, need{Plain(n.Name + "'s guest " + p.GetName()), p.GetNeededIndex(), fmt.Sprint("at index ", p.GetNeededIndex())})
+			all = append(all, need{Plain(n.Name + " (for its guest " + p.GetName() + ")"), p.GetNeededIndex(), fmt.Sprint("at index ", p.GetNeededIndex())})
 		}
 	}
 	return all

@@ -53,7 +53,7 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		"an undone worker":               {sightings: undone, holds: "r1/billing"},
 		"a worker that is not shown":     {sightings: hidden, holds: "r1/billing"},
 		"a name that no roster has yet":  {sightings: unenrolled, holds: "r1/adopted"},
-		"a guest of a silent depot":      {sightings: visited, holds: "r1's guest maps"},
+		"a guest of a silent depot":      {sightings: visited, holds: "r1 (for its guest maps)"},
 		"a core that is down":            {sightings: report(100, 0, false), atCores: []string{"c2/maps"}, holds: "c2/maps"},
 	} {
 		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}
