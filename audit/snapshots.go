@@ -30,7 +30,7 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 		return
 	}
 	defer client.Close()
-	for first := true; w.pace(upTo(random, 1500*time.Millisecond)); {
+	for w.pace(upTo(random, 1500*time.Millisecond)) {
 		state := make([]byte, 8+random.IntN(1<<(10+random.IntN(12))))
 		for i := range state {
 			state[i] = byte(random.Uint32())
@@ -40,12 +40,8 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 		if p.Index == 0 {
 			continue
 		}
-		wait, put := pick(random, []time.Duration{30 * time.Millisecond, 3 * time.Second, 3 * time.Second}), random.IntN(2) == 0
-		if first { // One is sound and patient, so that a run does not lack a snapshot by chance.
-			first, wait, put = false, patience/2, false
-		}
-		ctx, cancel := context.WithTimeout(w.ctx, wait)
-		if put {
+		ctx, cancel := context.WithTimeout(w.ctx, pick(random, []time.Duration{30 * time.Millisecond, 3 * time.Second, 3 * time.Second}))
+		if random.IntN(2) == 0 {
 			p.Core = pick(random, w.cores)
 			w.putSnapshot(ctx, random, &p, epoch, state)
 		} else if _, err := client.PublishSnapshot(ctx, tidewater.Position{Index: p.Index + 1, Epoch: epoch}, bytes.NewReader(state)); err == nil {

@@ -15,8 +15,8 @@ The limits stay. On four busy processors it passed in 130 s, so it needs about t
 
 **A second way to fail** was close. A run must have a snapshot acknowledged, and each publication got 3 s at most.
 For a while those waited for 45 s until one had succeeded. A second reader, a model, showed that this was looser: a build whose every publication
-takes over 3 s would pass, and fewer publications meet a fault. So the 3 s are back, and only a run's first publication is patient,
-much as that reader proposed. With none patient, three runs on a busy machine had 3, 5 and 6 snapshots, which is too close to none.
+takes over 3 s would pass, and fewer publications meet a fault. Making only a run's first publication patient had the same hole, as a third reader showed
+with such a build. So the 3 s are back for all. Three runs on a busy machine then had 3, 5 and 6 snapshots: a run can still have none by chance.
 
 **On two processors,** `go test ./...` took 50 minutes, and only the audit failed: `TestPromisesHoldInAFleet` and `TestPromisesHoldThroughFaults`, each by such a core.
 With the audit alone on them, only the first failed. It fails so in v0.4.0 too, which ran beside `cmd/tidewater`. One run each. This stays open, since more time would be a looser test.

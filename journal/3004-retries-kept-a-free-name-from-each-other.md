@@ -17,3 +17,6 @@ That one then left the same obstacle. Only a wait shorter than a turn told the t
 **Limit.** A caller whose context ends before its patience sends nothing more, and must withdraw, as `Claim.ID` says.
 
 **Test.** `TestAttemptsThatWaitAsLongAsATurnKeepNoNameFromTheNext`. On real processes, one to eight such callers got the name 3 to 9 s after its release, in four runs.
+
+**What the fix broke.** A test of it, by a model, ended a wait during an outage, behind a stale place. The last request then passed an earlier waiter, in 5 of 5 runs. I had seen that window and thought it too narrow to matter.
+The fix stays, since a name that nobody gets, with no fault, is worse. A last request that can take nothing would end this, but may leave the notices too long for a wait of 2 s. Not tried.
