@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -249,4 +250,26 @@ func TestAttemptsThatWaitAsLongAsATurnKeepNoNameFromTheNext(t *testing.T) {
 			t.Errorf("no attempt with a patience of %v got the name, which nobody else wants", patience)
 		})
 	}
+}
+
+func TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulated, _ *lease.Client) {
+		s.queueDeadWaiter(1)
+		s.queueDeadWaiter(2)
+		time.Sleep(time.Hour)
+		from := time.Now().Add(time.Second / 2)
+		var waits sync.WaitGroup
+		defer waits.Wait()
+		waits.Go(func() {
+			early := lease.NewClient(outage{s, from, from.Add(9 * time.Second)}, &s.table)
+			_, _ = early.Claim(t.Context(), lease.Claim{Name: "route", Holder: "early", TTL: time.Hour, Patience: time.Minute})
+		})
+		synctest.Wait()
+		late := lease.NewClient(outage{s, from, from.Add(8 * time.Second)}, &s.table)
+		var passed error
+		if grant, err := late.Claim(t.Context(), lease.Claim{Name: "route", Holder: "late", TTL: time.Hour, ID: "late", Patience: 2500 * time.Millisecond}); err == nil {
+			passed = fmt.Errorf("%s came first", grant.Holder)
+		}
+		knownbug.Always(t, "After an outage, an attempt whose wait has ended can pass earlier waiters", passed)
+	})
 }
