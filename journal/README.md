@@ -615,7 +615,12 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [3002](3002-what-a-name-needs.md): More ways past a named worker (L8)
 - [3003](3003-a-command-of-two-bytes-on-a-disk.md): Tests looked for two bytes on a disk
 - [3004](3004-retries-kept-a-free-name-from-each-other.md): Retries kept a free name from each other
+- [3005](3005-the-labs-checker-counted-its-workers-twice.md): The lab's checker counted its workers twice
 - [3020](3020-frozen-ticks-of-a-stuck-core.md): A receiver that heard only a stuck core stalled its new readers
 - [3021](3021-the-way-back-hid-the-restore.md): After the way back from `finalize`, a running reader never heard of the restore
 - [3040](3040-the-check-missed-old-programs.md): `finalize --check` missed an old writer and an old worker
 - [3041](3041-found-blamed-the-backup.md): `found` blamed the backup for what two releases had done
+- [3060](3060-a-rerun-trim-goes-by-an-old-look.md): A `trim` that is run again at once can delete what an archive's store has lost
+- [3061](3061-a-refused-first-writer-leaves-the-mark.md): After two first writers at once, half a copy can pass for a new archive
+- [3062](3062-one-bad-request-fails-a-waiting-trim.md): One slow or failed request can fail a `trim` that waits for another archive
+- [3063](3063-three-archives-stop-the-retention.md): With three archives, single runs can stop moving the retention

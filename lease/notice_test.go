@@ -267,7 +267,7 @@ func TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter(t *testing.T) {
 		synctest.Wait()
 		late := lease.NewClient(outage{s, from, from.Add(8 * time.Second)}, &s.table)
 		var passed error
-		if grant, err := late.Claim(t.Context(), lease.Claim{Name: "route", Holder: "late", TTL: time.Hour, ID: "late", Patience: 2500 * time.Millisecond}); err == nil {
+		if grant, err := late.Claim(t.Context(), lease.Claim{Name: "route", Holder: "late", TTL: time.Hour, ID: "late", Patience: 2 * time.Second}); err == nil {
 			passed = fmt.Errorf("%s came first", grant.Holder)
 		}
 		knownbug.Always(t, "After an outage, an attempt whose wait has ended can pass earlier waiters", passed)

@@ -156,7 +156,8 @@ func (c *checker) readClients() error {
 	return nil
 }
 
-func workers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
+// workers is read once, since another run in this process changes GOMAXPROCS.
+var workers = sync.OnceValue(func() int { return min(runtime.GOMAXPROCS(0), maxWorkers) })
 
 // eachNode reads the nodes' histories, a few at a time. No two calls of visit
 // with the same worker overlap.
