@@ -5,12 +5,16 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/storage/store"
 )
 
 // restoreSigned repeats a restore until it has signed, since on a busy machine it may lack the time to find all cores stopped.
@@ -82,13 +86,15 @@ func TestAFormatBesideTheAuthorityWaitsForFoundAfterARestore(t *testing.T) {
 func TestFoundFailsBesideAFormatThatARestoreOutranks(t *testing.T) {
 	found := func(s *site) { succeeds(s.t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String()) }
 	for name, before := range map[string]func(*site){
-		"found has not seen the restore": (*site).restoreBySelf,
-		"found has seen it":              func(s *site) { s.restoreBySelf(); found(s) },
+		"found has not seen the restore":             (*site).restoreBySelf,
+		"found has seen it":                          func(s *site) { s.restoreBySelf(); found(s) },
+		"neither found nor the last manifest has it": func(s *site) { s.restoreBySelf(); s.signUnusedFormat() },
 		"the last manifest does not show it": func(s *site) {
 			s.kill(3)
 			s.restore(0, 1, 2)
 			found(s)
 			s.signUnusedFormat()
+			equal(s.t, "the error of leaving only the charters to tell", os.RemoveAll(filepath.Join(s.Dir, "outranking.txt")), nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,7 +111,14 @@ func TestFoundFailsBesideAFormatThatARestoreOutranks(t *testing.T) {
 
 // signUnusedFormat leaves the authority as a "found" does whose signature comes just after a format has founded itself.
 func (s *site) signUnusedFormat() {
-	succeeds(s.t, "", "format", "--data-dir", s.t.TempDir(), "--authority", s.Dir, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
+	folder, err := admin.OpenFolder(s.Dir)
+	equal(s.t, "the error of opening the authority", err, nil)
+	var wanted record.Manifest
+	for place, n := range s.Nodes[:3] {
+		wanted.Cores[place] = record.Hint{Name: n.Name, Address: n.Address()}
+	}
+	_, err = folder.SignNext(wanted)
+	equal(s.t, "the error of signing", err, nil)
 }
 
 func TestFoundPassesAfterAFormatWasSignedInVain(t *testing.T) {
@@ -120,6 +133,39 @@ func TestFoundFailsBesideAFormatThatASignedOneOutranks(t *testing.T) {
 	s.kill(3)
 	s.redo([]int{0, 1, 2}, "format", "--authority", s.Dir)
 	s.submit("signed")
+	s.formatElsewhere()
+	s.submit("doomed")
+	fails(t, "outranks", "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+	s.signUnusedFormat()
+	fails(t, "outranks", "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+}
+
+// formatByFound starts over with a format that "found" signs. It leaves the receiver stopped.
+func (s *site) formatByFound() {
+	for i := range s.Nodes {
+		s.kill(i)
+	}
+	for i, n := range s.Nodes[:3] {
+		equal(s.t, "the error of emptying a folder", os.RemoveAll(n.DataDir), nil)
+		succeeds(s.t, "", "format", "--data-dir", n.DataDir, "--credentials", devcluster.CredentialsFile(s.Dir, n.Name))
+		equal(s.t, "the error of withholding the first manifest", store.WithholdFirstManifest(n.DataDir), nil)
+		s.launch(s.t, i)
+	}
+	succeeds(s.t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+}
+
+func TestFoundFailsBesideAFormatAfterOneThatItHasSigned(t *testing.T) {
+	s := newSite(t)
+	s.formatByFound()
+	s.formatElsewhere()
+	s.submit("doomed")
+	fails(t, "outranks", "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+}
+
+func TestFoundFailsBesideAFormatAfterOneThatTheLastReleaseHasSigned(t *testing.T) {
+	s := newSite(t)
+	s.formatByFound()
+	equal(t, "the error of removing what v0.4.0 does not write", os.Remove(filepath.Join(s.Dir, "outranking.txt")), nil)
 	s.formatElsewhere()
 	s.submit("doomed")
 	var failure error

@@ -30,6 +30,7 @@ import (
 //	issued.json           when it last issued credentials to each name, and with which rights
 //	manifest.pem          the last history that it has allowed
 //	found-at.txt          where it last found the cores
+//	outranking.txt        what it knows of histories that outrank a plain format
 //	restores              what it knows of the cluster's restores
 //	credentials/NAME.pem  what it last issued to each name
 //	machines/CORE/N.pem   the files of other machines that may run a core

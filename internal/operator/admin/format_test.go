@@ -63,3 +63,35 @@ func TestAWorkerInJSONHidesNoStoppedOldWorkerFromTheCheck(t *testing.T) {
 	}
 	knownbug.Always(t, "`finalize --check` can miss an old program that is stopped", failure)
 }
+
+// liveLine is a connection whose other end always answers.
+type liveLine int
+
+func (liveLine) Unanswered() (time.Duration, bool) { return 0, true }
+
+func TestWorkersWithoutAnInstanceNeedNothingBesideANewWorkerInGo(t *testing.T) {
+	said := func(instances ...uint64) string {
+		var status v1.NodeStatus
+		synctest.Test(t, func(t *testing.T) {
+			board := progress.NewBoard()
+			workers := []progress.Subscriber{{Name: "billing", Holder: "app", Instance: 1, ReadsFormat: 6}}
+			for _, instance := range instances {
+				workers = append(workers, progress.Subscriber{Name: "billing", Holder: "app", Instance: instance})
+			}
+			for i, who := range workers {
+				board.OpenCall(who, progress.Position{Index: 7}, progress.Call{Life: t.Context(), Line: liveLine(i)})
+			}
+			time.Sleep(3 * time.Second)
+			board.Describe(&status, progress.Stream{})
+		})
+		return objections(status.GetProgress()...)
+	}
+	if said := said(2, 3); said != "" {
+		t.Errorf("with instances, the check says %q", said)
+	}
+	var failure error
+	if said := said(0, 0); said != "" {
+		failure = errors.New("all workers run, and the check says: " + said)
+	}
+	knownbug.Always(t, "`finalize --check` objects to workers without an `instance` beside one in Go", failure)
+}

@@ -75,7 +75,8 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 		f.renew(ctx, renewals)
 		waiting := f.waiting()
 		if f.founded() {
-			return f.announce(ctx)
+			result, err := f.announce(ctx)
+			return result, errors.Join(err, f.checkNotOutranked(result.History))
 		}
 		late := time.Since(f.start) > patience
 		// A silent core may be one that is about to wait, and those that have just founded are about to serve.
@@ -157,8 +158,11 @@ func (a historyAnswer) charter() record.Charter {
 	return record.ReadFounding(codec.NewReader(a.GetCharter()))
 }
 
-// noteCharters lets a later restore recall the histories that it undoes.
+// noteCharters lets a later restore recall the histories that it undoes, and a later run what outranks a plain format.
 func (f *founder) noteCharters() error {
+	if err := f.folder.noteFounded(f.client.Credentials.History()); err != nil {
+		return err
+	}
 	return f.folder.updatePast(func(past *record.Past) {
 		for _, a := range f.answers {
 			past.Note(a.charter())
@@ -251,18 +255,23 @@ func (f *founder) checkAnyServes() error {
 }
 
 func (f *founder) checkNotOutranked(history record.History) error {
-	last, err := f.folder.LastManifest()
+	if history.Manifest.Rank != record.FirstRank {
+		return nil
+	}
+	known, err := f.folder.outranking()
 	if err != nil {
 		return err
 	}
-	// Nobody tells the authority whether what it has signed was founded. A restore of this very epoch may have been
-	// given up, and the signature of a format may have come just after these cores had founded it without.
-	restoredAnother := last.Origin.Parent != 0 && last.Origin.Parent != history.Epoch.Number
-	outranked := history.Manifest.Rank == record.FirstRank && restoredAnother
+	outranked := known.outrank(history.Epoch.Number)
 	err = f.folder.updatePast(func(past *record.Past) { outranked = outranked || past.Outranks(history) })
 	if outranked {
 		return errors.New("the authority has signed for a history that outranks the one that these cores serve, and they stop for good once any node tells of its founding. " +
 			"To keep their commands, restore every core from one of them. To start over, use 'tidewater format --authority'")
+	}
+	if slices.Contains(known, signedFormat) { // Nobody tells the authority whether that was founded.
+		return errors.New("cannot tell whether these cores will last: their history is unsigned, and the authority has signed a 'tidewater format --authority'. " +
+			"If no cores ever served from that format, all is well, and these need no 'found'. " +
+			"Otherwise it outranks their history, and they stop for good once any node tells of it: to keep their commands, restore every core from one of them")
 	}
 	return err
 }

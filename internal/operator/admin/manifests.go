@@ -52,6 +52,9 @@ func (f *Folder) SignNext(m record.Manifest) (record.Manifest, error) {
 	if err != nil {
 		return m, err
 	}
+	if err := f.addOutranking(func(o outranking) outranking { return o.withSigned(last) }); err != nil {
+		return m, err
+	}
 	m.Rank = max(m.Rank, last.Rank, record.FirstRank, uint64(max(time.Now().Unix(), 0))) + 1
 	m, err = f.SignManifest(m)
 	if err != nil {
