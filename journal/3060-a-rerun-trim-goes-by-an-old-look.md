@@ -6,6 +6,6 @@ When the first was back, the cores deleted, up to 69 s after the loss (3 of 3). 
 **Cause.** A core keeps a trim's question, and its answers, for as long as repeats come within 1 s (`Keeper.inquire`). The caller stops repeating when a look for which it has vouched
 no longer counts, but the next process has vouched for none.
 
-**Open.** It was found too late for a fix to be tested. Not tried: bound a question's age at the core, or have a failed `trim` wait out `repeatWithin` before it exits.
+**Fixed since,** in [3100](3100-a-rerun-trim-gets-its-own-question.md). It was found too late for a fix to be tested. Not tried: bound a question's age at the core, or have a failed `trim` wait out `repeatWithin` before it exits.
 
-**Test,** expected to fail: `TestATrimThatIsRunAgainGoesByNoLookOfAnEarlierRun`. With pauses of 2 s it requires a refusal.
+**Test,** then expected to fail: `TestATrimThatIsRunAgainGoesByNoLookOfAnEarlierRun`. With pauses of 2 s it requires a refusal.

@@ -6,6 +6,6 @@ That run was refused. A later copy without the epoch and the id passed for a new
 **Cause.** `Writer.create` puts the mark before the writer is admitted under its id, and only the start of a session empties it. A refused writer has no session, and the follower's began earlier.
 2911 names only a writer that is killed.
 
-**Open.** It was found too late for a fix to be tested, and none was tried. The next single run empties the mark.
+**Fixed since,** in [3101](3101-a-copy-without-an-id-is-not-new.md). It was found too late for a fix to be tested, and none was tried. The next single run empties the mark.
 
-**Test,** expected to fail: `TestARefusedFirstWriterLetsNoHalfCopyPassForANewArchive`. After such a run it requires a refusal.
+**Test,** then expected to fail: `TestARefusedFirstWriterLetsNoHalfCopyPassForANewArchive`. After such a run it requires a refusal.

@@ -20,6 +20,10 @@ const UnseenText = "nothing was trimmed: nobody has confirmed"
 // LookLife is how long the retentions may go by a look. The leader needs some of that to ask the fleet.
 const LookLife = 15 * stream.Promise
 
+// RepeatWithin is how soon after a refusal as Unseen a call for the same trim counts as a repeat. That goes on waiting for
+// the same looks, since a slow store may need longer than any call.
+const RepeatWithin = stream.Promise / 2
+
 // Inquiry is what waits for a look at the archives.
 type Inquiry struct {
 	// Expiring is the index before which the retentions would delete, as far as Reach lets them.

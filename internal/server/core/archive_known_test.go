@@ -36,17 +36,89 @@ func TestATrimThatIsRunAgainGoesByNoLookOfAnEarlierRun(t *testing.T) {
 			}
 			away.SetObjects(whole)
 			_, err := c.trimAmong(stores, 3)
-			var failure error
 			if oldest := c.cores[0].Status().GetOldestIndex(); err == nil || oldest > 1 {
-				failure = fmt.Errorf("with one store empty, the trim succeeds: %t, and the log begins at %d", err == nil, oldest)
+				t.Errorf("with one store empty, the trim succeeds: %t, and the log begins at %d", err == nil, oldest)
 			}
-			if pause > 0 {
-				c.must(failure)
-				return
-			}
-			knownbug.Always(t, "A `trim` that is run again at once can delete what an archive's store has lost", failure)
 		})
 	}
+}
+
+// The first run ends after one call, as if interrupted, so its question is still young.
+func TestATrimGoesByNoLookOfARunThatHasJustEnded(t *testing.T) {
+	beforeAndAfterFinalize(t, func(_ *testing.T, c *cluster) {
+		away, lost, _ := c.twoArchivesToTrim()
+		stores, whole := map[string]archive.Store{"/far": lost, "s3://history": away}, away.Objects()
+		away.SetObjects(nil)
+		_, err := c.lookAmong(stores, 3, func(context.Context) error { c.mustBeUnseen(c.trim(3, true)); return nil })
+		c.must(err)
+		lost.SetObjects(nil)
+		away.SetObjects(whole)
+		_, err = c.trimAmong(stores, 3)
+		c.mustBeUnseen(err)
+	})
+}
+
+func TestNoRepeatsOfATrimKeepALookBeyondItsLife(t *testing.T) {
+	beforeAndAfterFinalize(t, func(_ *testing.T, c *cluster) {
+		away, lost, _ := c.twoArchivesToTrim()
+		whole := lost.Objects()
+		_, err := c.lookAmong(map[string]archive.Store{"/far": lost, "s3://history": new(archivetest.Store)}, 3,
+			func(context.Context) error { c.mustBeUnseen(c.trim(3, true)); return nil })
+		c.must(err)
+		lost.SetObjects(nil)
+		for due := time.Now().Add(facts.LookLife); time.Now().Before(due); {
+			c.mustBeUnseen(c.trim(3, true))
+		}
+		ran := make(chan error, 1)
+		time.AfterFunc(time.Second, func() { _, err := c.archiver(away).Once(c.ctx); ran <- err })
+		c.mustBeUnseen(c.trim(3, true))
+		c.must(<-ran)
+
+		lost.SetObjects(whole)
+		_, err = c.trimAmong(map[string]archive.Store{"/far": lost, "s3://history": away}, 3)
+		c.must(err)
+	})
+}
+
+func (c *cluster) mustBeUnseen(err error) {
+	c.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), facts.UnseenText) {
+		c.t.Fatalf("without a look at each archive, the trim says %v", err)
+	}
+}
+
+// The stand-in grants any trim, as a core of v0.4.0 would.
+func TestNoCoreIsAskedForATrimOnceAStoreHasStoppedAnswering(t *testing.T) {
+	beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
+		sleepy, quick, _ := c.twoArchivesToTrim()
+		ended := make(chan struct{})
+		defer close(ended)
+		sleepUntil(sleepy, time.Now().Add(20*time.Second))
+		time.AfterFunc(3*time.Second, func() { quick.Before(func(string, string) error { <-ended; return nil }) })
+		_, err := c.lookAmong(map[string]archive.Store{"/far": quick, "s3://history": sleepy}, 3,
+			func(context.Context) error { t.Error("the cores are asked"); return nil })
+		if err == nil || !strings.Contains(err.Error(), "the archive far, as seen from here: its store has stopped answering") {
+			t.Errorf("the trim says %v", err)
+		}
+	})
+}
+
+func TestALookThatFindsALackCallsOffATrimThatIsUnderWay(t *testing.T) {
+	beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
+		near, far, earlier := c.twoArchivesToTrim()
+		_, err := c.lookAmong(map[string]archive.Store{"/far": far, "s3://history": near}, 3, func(ctx context.Context) error {
+			far.SetObjects(earlier)
+			select {
+			case <-ctx.Done():
+			case <-time.After(facts.LookLife): // on the virtual clock
+				t.Error("the call goes on")
+			}
+			return ctx.Err()
+		})
+		if err == nil || !strings.Contains(err.Error(), "called off, but a core may just have made it: the archive far lacks") {
+			t.Errorf("the trim says %v", err)
+		}
+	})
 }
 
 func TestATrimThatWaitsForAFollowerOutlastsOneBadRequestToAnotherStore(t *testing.T) {
@@ -127,7 +199,6 @@ func TestASingleRunThatReadsAllOfThreeArchivesMovesTheRetention(t *testing.T) {
 }
 
 func TestARefusedFirstWriterLetsNoHalfCopyPassForANewArchive(t *testing.T) {
-	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		c, objects := newCoreIn(t, stream.Format6), new(archivetest.Store)
 		c.submitApart(c.dial(), 6)
@@ -160,8 +231,8 @@ func TestARefusedFirstWriterLetsNoHalfCopyPassForANewArchive(t *testing.T) {
 			return c.archiveAmong(map[string]archive.Store{name: half}, name)
 		}
 		if err := writeHalfCopy("early"); err == nil {
-			failure = errors.New("a copy without the epoch and the id passes for a new archive")
-		} else if !isRefusal(err) {
+			t.Error("a copy without the epoch and the id passes for a new archive")
+		} else if !strings.Contains(err.Error(), "lacks the commands 1 to 2") {
 			t.Error(err)
 		}
 		c.archiveOnce(objects)
@@ -169,7 +240,6 @@ func TestARefusedFirstWriterLetsNoHalfCopyPassForANewArchive(t *testing.T) {
 			t.Errorf("after another run, the writer of such a copy says %v", err)
 		}
 	})
-	knownbug.Always(t, "After two first writers at once, half a copy can pass for a new archive", failure)
 }
 
 func isRefusal(err error) bool {

@@ -60,7 +60,7 @@ func (s *session) pastExplains(ctx context.Context, a *Archive, oldest Point) (b
 
 // isNew reports whether the archive has never had a block. A copy may have been made into a store with the mark.
 func (s *session) isNew(ctx context.Context) (bool, error) {
-	marked, err := s.hasNewMark(ctx)
+	marked, err := hasNewMark(ctx, s.store)
 	if !marked || movesOf(s.id) > 0 {
 		return false, err
 	}
@@ -74,28 +74,39 @@ func markIfEmpty(ctx context.Context, store Store, names []string) error {
 	for _, name := range names {
 		bucket, is := store.(Bucket)
 		if !is {
-			return nil
+			return unmarkIfCopied(ctx, store)
 		}
-		if found, err := bucket.HasObjects(ctx, name); found || err != nil {
+		if found, err := bucket.HasObjects(ctx, name); err != nil {
 			return err
+		} else if found {
+			return unmarkIfCopied(ctx, store)
 		}
 	}
 	return put(ctx, store, newMark, []byte(newText))
 }
 
-func (s *session) hasNewMark(ctx context.Context) (bool, error) {
-	content, err := get(ctx, s.store, newMark, nil)
+// unmarkIfCopied is for a store in which objects were just seen. A new archive gets its id before those, so one that
+// still has none is not new, whatever mark a late first writer has left at its original.
+func unmarkIfCopied(ctx context.Context, store Store) error {
+	if _, err := readID(ctx, store); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return emptyNewMark(ctx, store)
+}
+
+func hasNewMark(ctx context.Context, store Store) (bool, error) {
+	content, err := get(ctx, store, newMark, nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
 	return err == nil && string(content) == newText, err
 }
 
-func (s *session) emptyNewMark(ctx context.Context) error {
-	if marked, err := s.hasNewMark(ctx); !marked {
+func emptyNewMark(ctx context.Context, store Store) error {
+	if marked, err := hasNewMark(ctx, store); !marked {
 		return err
 	}
-	return put(ctx, s.store, newMark, nil)
+	return put(ctx, store, newMark, nil)
 }
 
 // markFirst notes that a writer is about to begin an epoch with a start. The mark is named as a receipt, so that every

@@ -82,7 +82,7 @@ func (s *session) moveEnd(ctx context.Context, last stream.Header) error {
 		}
 	}
 	if !s.noted.receipt {
-		if err := s.emptyNewMark(ctx); err != nil {
+		if err := emptyNewMark(ctx, s.store); err != nil {
 			return err
 		}
 		if err := put(ctx, s.store, s.receipt(), nil); err != nil {

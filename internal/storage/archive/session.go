@@ -141,7 +141,7 @@ func (s *session) resume(ctx context.Context) error {
 		return err
 	}
 	if s.noted.receipt { // Of two first writers, one may have put the mark after the other had emptied it.
-		if err := s.emptyNewMark(ctx); err != nil {
+		if err := emptyNewMark(ctx, s.store); err != nil {
 			return err
 		}
 	}

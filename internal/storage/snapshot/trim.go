@@ -15,9 +15,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// lookPatience is how long a call for a trim waits for looks at the archives. If it is repeated within repeatWithin, it
-// goes on waiting for the same looks, since a slow store may need longer than any call.
-const lookPatience, repeatWithin = 3 * stream.Promise, stream.Promise / 2
+// lookPatience is how long a call for a trim waits for looks at the archives.
+const lookPatience = 3 * stream.Promise
 
 // After it has asked the fleet, a retention rests so many times as long as that took, up to a limit.
 const askRestRatio, longestAskRest = 20, 5 * stream.Promise
@@ -31,9 +30,15 @@ type trimming struct {
 	failing       bool
 	// informed says that a majority has been found to have nothing of format 2 left to inherit.
 	informed bool
-	// unanswered is the last trim whose patience has ended, at unansweredAt.
-	unanswered   facts.Trim
+	// unanswered is that of the last trim whose patience has ended, at unansweredAt.
+	unanswered   inquiry
 	unansweredAt time.Duration
+}
+
+// inquiry is a trim's question. It is in the block askedIn, and no look that answers it began before askedAt.
+type inquiry struct {
+	before, askedIn uint64
+	askedAt         time.Duration
 }
 
 // Trim has every core give up the commands before an index, unless a line needs them.
@@ -64,9 +69,11 @@ func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
 	if !isUnseen(err) {
 		return err
 	}
-	if motion.AskedIn, err = k.inquire(ctx, motion.Before); err != nil {
+	asked, err := k.inquire(ctx, motion.Before)
+	if err != nil {
 		return err
 	}
+	motion.AskedIn = asked.askedIn
 	due := k.now() + lookPatience
 	for !k.state().AskedArchives().HaveAnswered(motion.AskedIn) && k.now() < due {
 		if err := k.Tasks.Sleep(ctx, pollEvery); err != nil {
@@ -75,7 +82,7 @@ func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
 	}
 	if err = k.proposeTrim(ctx, motion); isUnseen(err) {
 		k.mu.Lock()
-		k.unanswered, k.unansweredAt = motion, k.now()
+		k.unanswered, k.unansweredAt = asked, k.now()
 		k.mu.Unlock()
 	}
 	return err
@@ -86,13 +93,14 @@ func isUnseen(err error) bool {
 	return is && refused.Refusal == facts.Unseen
 }
 
-// inquire returns the block of a trim's question.
-func (k *Keeper) inquire(ctx context.Context, before uint64) (askedIn uint64, _ error) {
+// inquire puts a trim's question. A repeat keeps the last one, but no number of repeats keeps it beyond a look's life.
+func (k *Keeper) inquire(ctx context.Context, before uint64) (inquiry, error) {
+	now := k.now()
 	k.mu.Lock()
-	last, since := k.unanswered, k.now()-k.unansweredAt
+	last, since := k.unanswered, now-k.unansweredAt
 	k.mu.Unlock()
-	if last.Before == before && since < repeatWithin {
-		return last.AskedIn, nil
+	if last.before == before && since < facts.RepeatWithin && now-last.askedAt < facts.LookLife {
+		return last, nil
 	}
 	state := k.state()
 	var question facts.Motion = facts.Inquire{Before: before}
@@ -100,7 +108,7 @@ func (k *Keeper) inquire(ctx context.Context, before uint64) (askedIn uint64, _ 
 		question = facts.Remark{Inquire: &facts.Inquire{Before: before}}.Motion()
 	}
 	err := k.decide(ctx, question)
-	return k.state().Inquiry.AskedIn, err
+	return inquiry{before, k.state().Inquiry.AskedIn, now}, err
 }
 
 // finder returns a function that asks whether any core has a snapshot. Its calls share one wait.

@@ -29,6 +29,10 @@ const askEvery, answerPatience = stream.Promise / 20, 15 * stream.Promise
 func (c *Cluster) ConfirmDuring(ctx context.Context, before uint64, open func(location string) (archive.Store, error),
 	slow func(*v1.Archive), trim func(context.Context) error,
 ) error {
+	// No core may take this for a repeat of an earlier trim, or it would go by looks from before this one was asked for.
+	if err := wake.After(ctx, facts.RepeatWithin); err != nil {
+		return err
+	}
 	_, registered, unseen := c.currentArchives(ctx)
 	var answering sync.WaitGroup
 	defer answering.Wait()
