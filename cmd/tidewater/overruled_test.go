@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/storage/vfs"
+)
+
+// acceptAlone leaves a stopped core's disk as that of a leader whose last command has reached nobody else.
+func acceptAlone(t *testing.T, dir, data string) {
+	id := must(store.Verify(vfs.OS{}, dir))(t).Identity
+	log, state, err := store.Open(store.Config{Dir: dir, MarkDir: t.TempDir(), Identity: id})
+	equal(t, "the error of opening the log", err, nil)
+	batch := func(number uint64, entry sequencer.Submitted) record.Batch {
+		return record.Batch{ID: record.BatchID{Run: 1, Seq: number}, Entries: sequencer.EncodeBatch([]sequencer.Submitted{entry}, 0)}
+	}
+	owner := sequencer.HolderOf("app")
+	opening := batch(1, sequencer.Submitted{Opening: &sequencer.Opening{Request: 1, Owner: owner, Name: "alone"}})
+	opened := must(sequencer.Replay(sequencer.DefaultLimits, state, log.ReadBlock))(t).Apply(opening, nil)[0]
+	client := sequencer.Origin{Client: opened.Client, Name: "app", From: owner, Turn: opened.Turn}
+	command := batch(2, sequencer.Submitted{Origin: &client, Seq: 1, Data: []byte(data)})
+	accept := record.Accept{ // It replaces any accept of that slot, which had no command.
+		Slot: state.Last.LastSlot + 1, Ballot: record.Ballot{Round: 1000},
+		Value: record.Value{Batches: []record.BatchID{opening.ID, command.ID}, Seal: true, Step: record.Step{After: state.Last.Lease.Trail, Micros: 1}},
+	}
+	equal(t, "the error of accepting", errors.Join(log.Append([]record.Record{opening, command, accept}), log.Close()), nil)
+}
+
+func TestAStoppedCoresBackupPassesNoOverruledCommandForACommittedOne(t *testing.T) {
+	const issue = "A stopped core's backup can have commands that were never committed"
+	s := newSite(t) // Its backup has proved that the first core has all commands.
+	n := s.Nodes[0]
+	s.kill(0)
+	acceptAlone(t, n.DataDir, "never")
+	s.submit("acknowledged")
+
+	var passed, printed error
+	if finish(t, program(t, "backup", "--data-dir", n.DataDir, "--to", t.TempDir(), "--credentials", devcluster.CredentialsFile(s.Dir, n.Name),
+		"--cores", strings.Join(s.Nodes.Addresses(identity.Core), ",")), "").status == 0 {
+		passed = errors.New("the backup passes, although the serving cores have acknowledged another command 3")
+	}
+	knownbug.Always(t, issue, passed)
+
+	backup := t.TempDir()
+	succeeds(t, "", "backup", "--data-dir", n.DataDir, "--to", backup)
+	if out := finish(t, program(t, "export", "--data-dir", backup), ""); out.stderr == "" && strings.Count(out.stdout, "\n") > 2 {
+		printed = errors.New("export prints a command that was never committed, and says nothing")
+	}
+	knownbug.Always(t, issue, printed)
+}
