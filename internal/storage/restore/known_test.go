@@ -65,3 +65,20 @@ func TestAnExportAfterAnOrderlyStopHasTheOpenBlockOrFails(t *testing.T) {
 	}
 	knownbug.Always(t, "`export` of a stopped core can leave out its last commands", failure)
 }
+
+func TestADiskOfTheLastReleaseWithoutItsLastSegmentTakesConsent(t *testing.T) {
+	r := newRig(t)
+	r.grow(30)
+	r.checkpoint()
+	r.must(r.log.Close())
+	for _, file := range r.files("/data", "reached") { // which v0.4.0 does not write
+		r.must(r.fs.Remove(file))
+	}
+	r.restores(1, 90, whole, "/data")
+	r.must(r.fs.Remove(r.lastSegment()))
+	var failure error
+	if report, err := r.restore(whole, restore.Refuse, "/data"); err == nil {
+		failure = fmt.Errorf("the restore asks nothing, and goes on at index %d after 90 commands", report.Charter.Epoch.FirstIndex)
+	}
+	knownbug.Always(t, "A disk of v0.4.0 that has lost its last segment passes for whole", failure)
+}
