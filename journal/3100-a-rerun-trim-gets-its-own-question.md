@@ -22,3 +22,6 @@ The refusals of [3062](3062-one-bad-request-fails-a-waiting-trim.md) and [3063](
 
 **Tests.** `TestATrimGoesByNoLookOfARunThatHasJustEnded` fails without the wait, and `TestNoRepeatsOfATrimKeepALookBeyondItsLife` without the limit.
 `TestATrimThatIsRunAgainGoesByNoLookOfAnEarlierRun` passes with either.
+
+What stays of the loss is a known issue, with two tests that are expected to fail. In `TestATrimGoesByNoLookOfARunThatItOverlaps`, a run begins after the loss, and 0.5 s before
+another ends. In `TestACallOfTrimGoesByNoLookForAnEarlierCall`, a call begins 18 s after the loss. Each deletes what the store has lost, in formats 5 and 6, and is refused if it comes a little later.
