@@ -103,6 +103,34 @@ os._exit(0)`
 	equal(t, "its runs", finish(t, example, ""), outcome{stdout: "1\nend\nend\n2\nend\n"})
 }
 
+// takenOver shuts out the first run before its order has come. The command that it then forgets is another run's.
+type takenOver struct{ forgetful }
+
+func (c *takenOver) Submit(ctx context.Context, r *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
+	if c.openings.Load() == 1 {
+		return nil, connect.NewError(connect.CodeAlreadyExists, nil)
+	}
+	return c.forgetful.Submit(ctx, r)
+}
+
+func TestPythonDispatcherTakesNoFailedOrderForOneThatTheCoresHaveForgotten(t *testing.T) {
+	const script = `import client, grpc, main, os, pathlib, sys
+cores = client.Cores(pathlib.Path(sys.argv[2]), sys.argv[3:])
+cores.read_index = lambda: sys.exit("all are committed")
+for _ in range(2):
+    try:
+        main.dispatch(cores, pathlib.Path(sys.argv[1]), "key", "a")
+    except grpc.RpcError:
+        print("shut out", flush=True)
+    except SystemExit as end:
+        print(str(end).split(":")[0], flush=True)
+os._exit(0)`
+	example := pythonExample(t)()
+	example.Dir = "../../examples/python"
+	example.Args = append([]string{example.Path, "-B", "-c", script, t.TempDir()}, startFakeCore(t, new(takenOver))...)
+	equal(t, "its runs", finish(t, example, ""), outcome{stdout: "shut out\nthe cores no longer recall order 1\n"})
+}
+
 func TestPythonSessionDeniesNoCommandOnceItIsShutOut(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	const script = `import client, os, pathlib, sys

@@ -27,9 +27,16 @@ def depot(receivers: Receivers, prefix: str, current: bool) -> None:
             return
 
 
-def begins_with_committed(session: Session, outbox: Path, key: str, orders: Sequence[str]) -> bool:
-    """Asks the cores. For orders that they no longer recall, it goes by what was stored before they were sent."""
-    stored = json.loads(outbox.read_text()) if outbox.exists() else []
+def store_committed(session: Session, receipts: Path, key: str, orders: Sequence[str]) -> None:
+    """Stores no order before it is committed, since another run may take its number."""
+    draft = receipts.with_suffix(f".{os.getpid()}")
+    draft.write_text(json.dumps([[key, order] for order in orders[: session.last_seq]]))
+    draft.replace(receipts)
+
+
+def begins_with_committed(session: Session, receipts: Path, key: str, orders: Sequence[str]) -> bool:
+    """Asks the cores. For orders that they no longer recall, it goes by the receipts."""
+    stored = json.loads(receipts.read_text()) if receipts.exists() else []
     for seq, order in enumerate(orders[: session.last_seq], 1):
         same = session.has(seq, key, order.encode())
         if same is None and seq > len(stored):
@@ -41,17 +48,16 @@ def begins_with_committed(session: Session, outbox: Path, key: str, orders: Sequ
 
 def dispatch(cores: Cores, folder: Path, key: str, orders: Sequence[str]) -> None:
     session = Session(cores, NAME)
-    outbox = folder / f"{NAME}-{session.id}.json"
-    if not begins_with_committed(session, outbox, key, orders):
+    receipts = folder / f"{NAME}-{session.id}.json"
+    if not begins_with_committed(session, receipts, key, orders):
         sys.exit(
             f"the session has other orders: give its {session.last_seq} first, under their key, "
             f"or end it with `tidewater submit --end-session {NAME}`"
         )
-    draft = outbox.with_suffix(f".{os.getpid()}")
-    draft.write_text(json.dumps([[key, order] for order in orders]))
-    draft.replace(outbox)
+    store_committed(session, receipts, key, orders)
     for order in orders[session.last_seq :]:
         print(session.submit(key, order.encode()), flush=True)
+        store_committed(session, receipts, key, orders)
     # An earlier run may have committed the last order. A read index is no less than its index.
     arrival = cores.await_applied(cores.read_index().index - 1, NAME, seconds=30)
     if not arrival.applied:
