@@ -3,12 +3,14 @@ package restore_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -66,19 +68,43 @@ func TestAnExportAfterAnOrderlyStopHasTheOpenBlockOrFails(t *testing.T) {
 	knownbug.Always(t, "`export` of a stopped core can leave out its last commands", failure)
 }
 
-func TestADiskOfTheLastReleaseWithoutItsLastSegmentTakesConsent(t *testing.T) {
-	r := newRig(t)
-	r.grow(30)
-	r.checkpoint()
+// loseLastSegmentOfLastRelease stops the core, and leaves a folder of v0.4.0 that was whole until it lost that file.
+func (r *rig) loseLastSegmentOfLastRelease() {
 	r.must(r.log.Close())
 	for _, file := range r.files("/data", "reached") { // which v0.4.0 does not write
 		r.must(r.fs.Remove(file))
 	}
-	r.restores(1, 90, whole, "/data")
+	r.restores(1, r.seq.LastIndex(), whole, "/data")
 	r.must(r.fs.Remove(r.lastSegment()))
+}
+
+func TestADiskOfTheLastReleaseWithoutItsLastSegmentTakesConsent(t *testing.T) {
+	r := newRig(t)
+	r.grow(30)
+	r.checkpoint()
+	r.loseLastSegmentOfLastRelease()
+	_, restoreErr := r.restore(whole, restore.Refuse, "/data")
+	_, backupErr := restoretest.Backup(r.fs, "/data", "/backup")
+	report, err := store.Verify(r.fs, "/data")
+	r.must(err)
+	for tool, err := range map[string]error{"restore": restoreErr, "backup": backupErr, "verify": report.Doubt} {
+		if err == nil || !strings.Contains(err.Error(), "before its checkpoint") {
+			t.Errorf("%s says %v", tool, err)
+		}
+	}
+	_, err = r.restore(whole, func(store.Report) error { return nil }, "/data")
+	r.must(err)
+}
+
+func TestADiskOfTheLastReleaseWithoutASegmentAfterItsCheckpointTakesConsent(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	r.checkpoint()
+	r.grow(29)
+	r.loseLastSegmentOfLastRelease()
 	var failure error
 	if report, err := r.restore(whole, restore.Refuse, "/data"); err == nil {
 		failure = fmt.Errorf("the restore asks nothing, and goes on at index %d after 90 commands", report.Charter.Epoch.FirstIndex)
 	}
-	knownbug.Always(t, "A disk of v0.4.0 that has lost its last segment passes for whole", failure)
+	knownbug.Always(t, "A disk of v0.4.0 that has lost its last segment can pass for whole", failure)
 }

@@ -109,14 +109,14 @@ func (l *Log) loadReached() {
 }
 
 // doubtEnd says why a note does not prove that a log which was loaded has all that its core has stored.
-// Up to format 5 the core may have written none, and there is then nothing to go by.
+// Up to format 5 the core may have written none, and there are then only the checkpoints to go by.
 func (l *Log) doubtEnd(n reachNote) error {
 	owed := l.last.Format >= stream.Format6 && l.meta.epoch().Number > 0
 	switch end := l.w.synced; {
 	case n.spoiled || owed && n.logID != l.meta.logID:
 		return fmt.Errorf("the file %s is missing or cannot be read, so nothing proves where its core's log ended", reachedName)
 	case n.logID != l.meta.logID:
-		return nil
+		return l.shortOfCheckpoint()
 	case end.segment <= n.at.segment && !end.reaches(n.at):
 		return errShort
 	case n.doubted || n.boot != 0 && n.boot != l.boot():
@@ -124,6 +124,17 @@ func (l *Log) doubtEnd(n reachNote) error {
 	default:
 		return nil
 	}
+}
+
+// shortOfCheckpoint returns an error if a log that was loaded ends before its newest checkpoint. That proves no damage,
+// since a crash in a rebase leaves the same. Either way the log lacks blocks that were decided.
+func (l *Log) shortOfCheckpoint() error {
+	_, later := splitCheckpoints(l.checkpoints, l.end.Number+1)
+	if len(later) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the log ends at block %d, before its checkpoint %s: a segment is missing or cut short, or its core stopped while it caught up",
+		l.end.Number, later[len(later)-1].name())
 }
 
 func (f folder) boot() uint64 {
