@@ -110,10 +110,15 @@ func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 			if r.Identity.Cluster == cluster && own < theirs {
 				return fmt.Errorf("this folder is of epoch %d, and %s has gone on in %d; %s", own, ahead.Name, theirs, backUpAnother)
 			}
-			if last := max(r.Last.NextIndex(), r.End.NextIndex()) - 1; r.Identity.Cluster == cluster && last < ahead.LastIndex {
+			proven := r.Last.NextIndex() - 1
+			if r.Identity.Cluster != cluster || proven >= ahead.LastIndex {
+				return nil
+			}
+			if last := max(proven, r.End.NextIndex()-1); last < ahead.LastIndex {
 				return fmt.Errorf("this folder ends at index %d, and %s serves up to %d; %s", last, ahead.Name, ahead.LastIndex, backUpAnother)
 			}
-			return nil
+			return confirm(ctx, fmt.Sprintf("this folder has only accepted its commands after index %d, and %s, which serves up to %d, may have others there; %s",
+				proven, ahead.Name, ahead.LastIndex, backUpAnother), c.Yes)
 		}}, nil
 	}
 }

@@ -42,13 +42,12 @@ func TestAStoppedCoresBackupPassesNoOverruledCommandForACommittedOne(t *testing.
 	acceptAlone(t, n.DataDir, "never")
 	s.submit("acknowledged")
 
-	var passed, printed error
-	if finish(t, program(t, "backup", "--data-dir", n.DataDir, "--to", t.TempDir(), "--credentials", devcluster.CredentialsFile(s.Dir, n.Name),
-		"--cores", strings.Join(s.Nodes.Addresses(identity.Core), ",")), "").status == 0 {
-		passed = errors.New("the backup passes, although the serving cores have acknowledged another command 3")
-	}
-	knownbug.Always(t, issue, passed)
+	checked := []string{"backup", "--data-dir", n.DataDir, "--to", t.TempDir(), "--credentials", devcluster.CredentialsFile(s.Dir, n.Name),
+		"--cores", strings.Join(s.Nodes.Addresses(identity.Core), ",")}
+	fails(t, "has only accepted its commands after index 2", "", checked...)
+	succeeds(t, "", append(checked, "--yes")...)
 
+	var printed error
 	backup := t.TempDir()
 	succeeds(t, "", "backup", "--data-dir", n.DataDir, "--to", backup)
 	if out := finish(t, program(t, "export", "--data-dir", backup), ""); out.stderr == "" && strings.Count(out.stdout, "\n") > 2 {
