@@ -624,3 +624,18 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [3061](3061-a-refused-first-writer-leaves-the-mark.md): After two first writers at once, half a copy can pass for a new archive
 - [3062](3062-one-bad-request-fails-a-waiting-trim.md): One slow or failed request can fail a `trim` that waits for another archive
 - [3063](3063-three-archives-stop-the-retention.md): With three archives, single runs can stop moving the retention
+- [3100](3100-a-rerun-trim-gets-its-own-question.md): A `trim` that was run again went by the last run's looks
+- [3101](3101-a-copy-without-an-id-is-not-new.md): A late mark let a copy without an id pass for a new archive
+- [3102](3102-two-guards-of-trim-had-no-test.md): Two guards of `trim` had no test
+- [3103](3103-a-prompt-repeat-loses-its-place.md): A waiter that repeats promptly behind a dead one loses its place
+- [3120](3120-a-last-request-passed-earlier-waiters.md): A fix of the lease order after an outage that was not taken
+- [3121](3121-calls-that-end-before-their-waits.md): Calls that end before their waits keep a free name from each other
+- [3160](3160-found-passed-beside-a-doomed-format.md): `found` passed beside a format that was outranked
+- [3161](3161-the-check-doubts-workers-beside-one-in-go.md): `finalize --check` doubts workers without an `instance` beside one in Go
+- [3162](3162-three-faults-of-backup-export-and-restore.md): Three faults of `backup`, `export` and `restore` that stay
+- [3163](3163-an-old-disk-without-its-last-segment.md): A disk of v0.4.0 without its last segment passes for whole
+- [3164](3164-a-checkpoint-past-the-end.md): A checkpoint past the log's end puts that end in doubt
+- [3165](3165-accepts-in-a-stopped-cores-backup.md): A stopped core's accepts do not prove that its backup is current
+- [3180](3180-ci-on-a-full-disk.md): CI on a full disk
+- [3181](3181-the-python-dispatcher-stored-its-intent.md): The Python dispatcher took its intent for a receipt
+- [3182](3182-what-a-test-of-trim-and-found-left.md): What a test of the fixes to `trim` and `found` left open

@@ -128,6 +128,17 @@ func TestFoundPassesAfterAFormatWasSignedInVain(t *testing.T) {
 	succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
 }
 
+func TestFoundPassesAfterAnUnusedFormatWithTheAuthority(t *testing.T) {
+	s := newSite(t)
+	succeeds(t, "", "format", "--data-dir", t.TempDir(), "--authority", s.Dir, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
+	s.submit("goes on")
+	var failure error
+	if out := finish(t, program(t, "found", "--dir", s.Dir, "--timeout", testPatience.String()), ""); out.status != 0 {
+		failure = fmt.Errorf("found says %q", out.stderr)
+	}
+	knownbug.Always(t, "`found` can fail beside healthy cores", failure)
+}
+
 func TestFoundFailsBesideAFormatThatASignedOneOutranks(t *testing.T) {
 	s := newSite(t)
 	s.kill(3)
