@@ -12,7 +12,7 @@ func AppendBatchHead(b, head []byte) []byte { return codec.AppendBytes(append(b,
 // Recode turns a new batch into one of format f, in place. One that was made before f came into force goes into
 // its blocks as it is.
 func (f Format) Recode(batch []byte) {
-	if f <= Format6 {
+	if f <= Format7 {
 		return
 	}
 	r := codec.NewReader(batch)

@@ -17,6 +17,8 @@ const (
 	Format5 Format = 5
 	// Format6 has the same layouts, but more facts, and other rules for leases.
 	Format6 Format = 6
+	// Format7 has the same layouts as format 6, and other facts and rules.
+	Format7 Format = 7
 )
 
 // ErrLaterFormat is the cause of a program's refusal to read what a later one has written.

@@ -3,7 +3,7 @@
 package stream
 
 // Latest is the last format that this program reads.
-const Latest = Format6
+const Latest = Format7
 
 // NumberOf returns the number under which f writes a kind of entry, of gossip frame or of item on disk.
 // Only trial.go has others than the kinds' own.

@@ -7,7 +7,7 @@ package stream
 // No release will ever open its data.
 
 // Latest is the last format that this program reads.
-const Latest = Format6 + 1
+const Latest = Format7 + 1
 
 const renumbered = 0x40
 
