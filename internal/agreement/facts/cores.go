@@ -125,6 +125,18 @@ func (r Reseat) apply(s *State, block stream.Header) Verdict {
 	return Verdict{}
 }
 
+// ReseatIn returns the Reseat that a batch is.
+func ReseatIn(batch []byte) (motion Reseat, ok bool) {
+	entry, _ := MotionIn(batch)
+	r := codec.NewReader(entry.Data)
+	r.Fixed()
+	if string(r.Bytes()) != reseatKind {
+		return motion, false
+	}
+	err := decode(r.Bytes(), &motion)
+	return motion, err == nil
+}
+
 // Reseats reports whether a batch is a Reseat.
 func Reseats(batch []byte) bool {
 	entry, is := MotionIn(batch)

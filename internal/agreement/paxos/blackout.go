@@ -33,7 +33,7 @@ func (n *Node) drawBranch() {
 // keepProven applies what all cores' ledgers prove decided, and reports whether that is on disk.
 // It comes before drawBranch, whose ballot spoils the proof.
 func (n *Node) keepProven() bool {
-	if n.absorbed(n.view.Others()) != n.view.Others() {
+	if n.absorbed(n.view.Others()) != n.view.Others() || n.me.Gapped() {
 		return false
 	}
 	generation := n.members.applied.Generation
@@ -128,7 +128,7 @@ func (n *Node) orphaned() bool {
 
 // lastDecided returns the highest slot that the sender knew to be decided.
 func (l *heldLedger) lastDecided() uint64 {
-	last := max(l.Applied, l.Chosen.To)
+	last := max(l.floor(), l.Chosen.To)
 	for _, a := range l.Ledger.Accepts {
 		if a.Ballot == decided {
 			last = max(last, a.Slot)

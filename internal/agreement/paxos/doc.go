@@ -51,6 +51,8 @@
 // An adopted accept is reported in later ledgers, which is safe for any value
 // that was once proposed, but it is never a vote.
 //
+// Gaps. A late core may vote past slots that are decided. gap.go has that argument.
+//
 // Spares. A new machine can take over a core whose former one may still run. spares.go has that argument.
 //
 // Changes. The list of cores can change, and a core can be set aside. members.go says

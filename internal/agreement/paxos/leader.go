@@ -49,7 +49,7 @@ func (n *Node) campaigning() bool {
 
 // campaign is Paxos's first phase. The ballot itself is the request.
 func (n *Node) campaign() {
-	if !n.campaigning() || n.awaitsSurvivors() {
+	if !n.campaigning() || n.awaitsSurvivors() || n.me.Gapped() {
 		return
 	}
 	n.ledgers[n.view.Self] = n.ownLedger()

@@ -25,11 +25,8 @@ func (n *Node) ledger() *Ledger {
 	for c := range n.view.All.All() {
 		l.Heard[c] = n.view.Peers[c].Run
 	}
-	for at := n.me.Applied + 1; at <= n.log.top; at++ {
-		s := n.log.slots[at]
-		if s == nil {
-			continue
-		}
+	l.Gap = n.gap.After(n.me.Applied)
+	for at, s := range n.log.between(n.me.Applied+1, n.log.top) {
 		l.Age = min(l.Age, n.now-s.knownAt)
 		switch {
 		case s.chosen && n.awaitsBranch():
@@ -104,9 +101,9 @@ func (n *Node) absorbed(cores Set) Set {
 	return cores.Where(func(c record.Core) bool { return n.absorbs(n.ledgers[c].Status) })
 }
 
-// absorbs reports whether this core could stand in for a ledger: it has applied what that has, and holds the batches of the rest.
+// absorbs reports whether this core could stand in for a ledger: it has applied what that has applied or passed, and holds the batches of the rest.
 func (n *Node) absorbs(s *Status) bool {
-	return s.Applied <= n.me.Applied && !slices.ContainsFunc(s.Ledger.Accepts, func(a record.Accept) bool {
+	return s.floor() <= n.me.Applied && !slices.ContainsFunc(s.Ledger.Accepts, func(a record.Accept) bool {
 		return a.Slot > n.me.Applied && !n.pool.holdsAll(a.Value)
 	})
 }

@@ -253,6 +253,8 @@ func (n *Node) level() Set {
 	})
 }
 
+func (n *Node) gapless(c record.Core) bool { return !n.view.Peers[c].Gapped() }
+
 // reseat has the leader propose the next step towards the roles that are wanted.
 func (n *Node) reseat() {
 	m := &n.members
@@ -302,6 +304,9 @@ func (n *Node) nextStep() facts.Cores {
 		}
 		if next == list || !rolesOf(&next).quorum(ready) {
 			continue
+		}
+		if !sameMembers(&next, &list) && !n.members.counted.quorum(n.live().Where(n.gapless)) {
+			continue // Commits would wait until a gap has closed.
 		}
 		if able := n.view.Able(); n.view.Quorum(able) && !rolesOf(&next).quorum(able) {
 			continue

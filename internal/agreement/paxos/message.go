@@ -61,8 +61,13 @@ type Status struct {
 	Proposed uint64
 	// Vote is on the sender's disk. Chosen has a majority's votes.
 	Vote, Chosen Prefix
-	// VotedIn is the generation that the sender had applied when it gave the vote.
+	// VotedIn is the generation of the slots that the vote may decide. Without a gap, the sender had applied that.
 	VotedIn uint64
+
+	// Passed is the last slot that the sender has passed or parked, if it is after Applied: see gap.go.
+	Passed uint64
+	// AppliedIn is the generation of the slot after Applied, and Trail that of the values up to there. Only a leader tells them.
+	AppliedIn, Trail uint64
 
 	// Applied is the last slot applied. Those after Dropped are in memory, with
 	// their batches; for the others the sender has only blocks.
@@ -142,6 +147,8 @@ type Ledger struct {
 	Accepts []record.Accept
 	// Unsynced is the first slot whose accept is not yet on disk, or 0.
 	Unsynced uint64
+	// Gap ends at Status.Passed. Accepts leaves out its parked slots.
+	Gap record.Gap
 }
 
 // Seating tells of a list of cores that was decided in the history with a charter. Last ends the sender's log.

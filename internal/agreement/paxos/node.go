@@ -46,6 +46,8 @@ type Config struct {
 	// KeepBytes is how much of the applied stream stays in memory for peers
 	// that lag a little. 0 means the default.
 	KeepBytes int
+	// ParkBytes is how much is parked at a time. 0 means the default.
+	ParkBytes int
 }
 
 // Send is a message for some cores. It may be lost.
@@ -80,6 +82,8 @@ type Effects struct {
 	// Checkpoints and Fill go to the log too, at any time. Fill is a run of blocks for a hole: report it with Filled.
 	Checkpoints []record.Checkpoint
 	Fill        []stream.Block
+	// Unpark, if it has a Slot, is a read of the log.
+	Unpark Unpark
 	// Outcomes are final, and may be told to clients.
 	Outcomes []sequencer.Outcome
 	// Blocks continue the stream. They skip ahead only after a record.Rebase.
@@ -121,6 +125,7 @@ type Node struct {
 	origins  [record.MaxCores]origin
 	own      ownBatches
 	log      slotLog
+	gap      gap
 	seq      *sequencer.Sequencer
 	lead     leadership
 	ledgers  [record.MaxCores]*heldLedger
@@ -279,6 +284,11 @@ func (n *Node) agree() {
 	n.openEpoch()
 	n.installBase()
 	n.installBlocks()
+	n.followBranch(n.seq.Last().Branch.Number)
+	n.settleGap()
+	if n.stranded() {
+		n.forsakeGap()
+	}
 	// A low disk needs room for its batches in force twice over. Votes would put those of all
 	// decided slots in force at once, ahead of the blocks that release them.
 	blocksFirst := n.me.Disk.Low
@@ -290,6 +300,7 @@ func (n *Node) agree() {
 	if n.apply(); blocksFirst || n.members.applied.Generation != generation {
 		n.vote() // also for the slots that waited behind a change
 	}
+	n.unpark()
 	n.takeStock()
 	n.recover()
 	n.campaign()
@@ -331,7 +342,7 @@ func (n *Node) replan() {
 	if !n.view.All.Has(opinion.Heir) {
 		opinion.Heir = n.view.Self
 	}
-	if opinion.Complains != n.me.Opinion.Complains || opinion.Late != n.me.Opinion.Late {
+	if opinion.Complains != n.me.Opinion.Complains || opinion.Late != n.me.Opinion.Late || opinion.Ahead != n.me.Opinion.Ahead {
 		n.gossip.hurry()
 	}
 	n.gossip.due = n.gossip.due || opinion.Deaf != n.me.Opinion.Deaf

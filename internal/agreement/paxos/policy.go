@@ -134,9 +134,12 @@ func (v *View) Impaired() Set {
 	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Hung || v.Peers[c].Disk.Low })
 }
 
-// Behind returns the cores that say that they are catching up. A vote is a prefix of the log, so they add none until they are level.
+// Behind returns the cores that say that they are catching up. They add no vote until they are level, or have passed their gap.
 func (v *View) Behind() Set {
-	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Opinion.Late || v.Peers[c].Opinion.Parent != 0 })
+	return v.All.Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return p.Opinion.Late || p.Opinion.Parent != 0 || p.Gapped()
+	})
 }
 
 // Missed returns the voters that are behind, if there is a quorum with them and none without.
@@ -207,8 +210,8 @@ type Opinion struct {
 	Complains bool
 	// Fit says that this core could lead well.
 	Fit bool
-	// Late says that this core wants no batches pushed to it.
-	Late bool
+	// Late says that this core wants no batches pushed to it, unless it is Ahead: it then votes past a gap.
+	Late, Ahead bool
 	// Overflow says that a link into this core has just been so full that it dropped a status.
 	Overflow bool
 	// Parent is the core from which it takes finished blocks, or is empty.
@@ -243,6 +246,8 @@ type Plan struct {
 	// A leader keeps the learners in Benched as they are. It sets the members in it aside, if
 	// there are others in Covered, and all those together are at most a majority and leave MinWitnesses.
 	Benched, Covered Set
+	// Pass has the core vote past the slots that it lacks and the leader has applied.
+	Pass bool
 	// Expires, if it is ahead of View.Now, is when the next plan is wanted at the latest.
 	Expires time.Duration
 	// Beat is the longest time between two statuses.

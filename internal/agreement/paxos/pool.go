@@ -120,10 +120,8 @@ func (n *Node) renewAwaited() {
 			}
 		}
 	}
-	for at := n.me.Applied + 1; at <= n.log.top; at++ {
-		if s := n.log.slots[at]; s != nil {
-			renew(s.proposal)
-		}
+	for _, s := range n.log.between(n.me.Applied+1, n.log.top) {
+		renew(s.proposal)
 	}
 	for _, held := range n.ledgers {
 		if held != nil {

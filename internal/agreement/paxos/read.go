@@ -124,7 +124,7 @@ func (n *Node) answerRead(from record.Core, ask AskAccepted) {
 // lastAccepted returns Accepted.Slot.
 func (n *Node) lastAccepted() uint64 {
 	leader, won := n.view.Leader()
-	for at := n.log.top; at > n.me.Applied; at-- {
+	for at := n.log.top; at > n.me.floor(); at-- {
 		s := n.log.slots[at]
 		if s == nil || s.accepted.Ballot.Round == 0 {
 			continue
@@ -134,7 +134,7 @@ func (n *Node) lastAccepted() uint64 {
 			return at
 		}
 	}
-	return n.me.Applied
+	return n.me.floor()
 }
 
 // receiveAccepted takes an answer for its round and all before it.

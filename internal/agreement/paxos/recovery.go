@@ -104,7 +104,7 @@ func (n *Node) recover() {
 		return
 	}
 	absorbed := n.absorbed(n.answered())
-	if !n.judge(absorbed).Enough {
+	if !n.judge(absorbed).Enough || n.me.Gapped() {
 		return
 	}
 	if n.recovery.learnedBefore == 0 {

@@ -27,11 +27,15 @@ type repair struct {
 	round   uint64
 	// sources are the cores that it can ask.
 	sources Set
-	// slots is the want for the value of the slot slotsFrom.
-	slots     want
-	slotsFrom uint64
+	// next is the want for the next value to apply, and pastGap that for the next to vote for after a gap.
+	next, pastGap slotWant
 	// answeredAt is when each core last sent a batch that it was asked for.
 	answeredAt [record.MaxCores]time.Duration
+}
+
+type slotWant struct {
+	want
+	slot uint64
 }
 
 type want struct {
@@ -51,6 +55,10 @@ func (n *Node) pullMissing() {
 	}
 	r := &n.repair
 	r.round, r.missing, r.sources = r.round+1, r.missing[:0], n.reachable()
+	if n.me.Gapped() && (n.me.Opinion.Ahead || !n.Transferring()) {
+		n.pullSlots(&r.pastGap, n.me.Passed+1, n.votedTo())
+		n.missSlotBatches(n.votedTo() + 1)
+	}
 	switch {
 	case !n.Transferring():
 		n.missAfter(n.me.Applied)
@@ -78,8 +86,12 @@ func (n *Node) pullMissing() {
 
 // missAfter goes after the slots that follow one, and their batches.
 func (n *Node) missAfter(last uint64) {
-	n.pullSlots(last + 1)
-	n.missSlotBatches(max(last, n.votedTo()) + 1)
+	held := max(last, n.votedTo())
+	if n.me.Gapped() {
+		held = last
+	}
+	n.pullSlots(&n.repair.next, last+1, held)
+	n.missSlotBatches(held + 1)
 	n.missLedgerBatches(last)
 }
 
@@ -151,7 +163,7 @@ func (n *Node) knowers(at uint64) Set {
 	return n.view.Others().Where(func(c record.Core) bool {
 		p := &n.view.Peers[c]
 		return at > p.Dropped && (at <= p.Applied ||
-			p.Vote.Ballot == n.me.Ballot && at <= p.Vote.To || p.Leading && p.Ballot == n.me.Ballot && at <= p.Proposed)
+			p.Vote.Ballot == n.me.Ballot && p.Passed < at && at <= p.Vote.To || p.Leading && p.Ballot == n.me.Ballot && at <= p.Proposed)
 	})
 }
 
@@ -171,7 +183,7 @@ func (n *Node) missSlotBatches(from uint64) {
 func (n *Node) missLedgerBatches(after uint64) {
 	for c := range n.answered().All() {
 		for _, a := range n.ledgers[c].Ledger.Accepts {
-			if a.Slot <= after {
+			if a.Slot <= after || a.Slot > n.me.Applied+maxAheadSlots && n.ledgers[c].Gapped() {
 				continue
 			}
 			for _, id := range a.Value.Batches {
@@ -197,28 +209,27 @@ func (n *Node) missOriginBatches() {
 }
 
 // pullSlots asks for the first slot whose decision or proposal another core
-// has and this one lacks.
-func (n *Node) pullSlots(from uint64) {
+// has and this one lacks. It has the proposals up to held.
+func (n *Node) pullSlots(w *slotWant, from, held uint64) {
 	for s := n.log.slots[from]; s != nil && s.chosen; s = n.log.slots[from] {
 		from++
 	}
 	holders := n.knowers(from).Where(func(c record.Core) bool { return n.view.Peers[c].Applied >= from })
 	if holders == 0 {
-		for from = max(from, n.votedTo()+1); n.votable(n.log.slots[from]); {
+		for from = max(from, held+1); n.votable(n.log.slots[from]); {
 			from++
 		}
 		holders = n.knowers(from)
 	}
-	r := &n.repair
-	if holders == 0 || from > n.me.Applied+maxAheadSlots {
-		r.slotsFrom = 0
+	if holders == 0 || !n.inReach(from) {
+		w.slot = 0
 		return
 	}
-	if from != r.slotsFrom {
-		r.slots, r.slotsFrom = want{missedAt: n.now, askedAt: n.now}, from
+	if from != w.slot {
+		*w = slotWant{want{missedAt: n.now, askedAt: n.now}, from}
 	}
-	r.slots.holders = holders
-	if c, ok := n.ask(&r.slots); ok {
+	w.holders = holders
+	if c, ok := n.ask(&w.want); ok {
 		n.request(Only(c), FetchSlots{From: from})
 	}
 }

@@ -2,6 +2,8 @@ package paxos
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +13,7 @@ import (
 
 const (
 	// A core takes note of no slot, and votes for no more payload, than this far
-	// past the last one that it applied.
+	// past the last one that it applied, or passed.
 	maxAheadSlots = 4096
 	maxAheadBytes = 96 << 20
 	// Applied slots stay in memory, for peers that lag, up to these bounds.
@@ -51,8 +53,30 @@ type slot struct {
 	syncedAt int
 }
 
+// between yields the slots from first to last that are in memory, in order. A gap may lie among them, of any length.
+func (l *slotLog) between(first, last uint64) iter.Seq2[uint64, *slot] {
+	return func(yield func(uint64, *slot) bool) {
+		last := min(last, l.top)
+		if last < first || last-first <= 2*uint64(len(l.slots)) {
+			for at := first; at <= last; at++ {
+				if s := l.slots[at]; s != nil && !yield(at, s) {
+					return
+				}
+			}
+			return
+		}
+		for _, at := range slices.Sorted(maps.Keys(l.slots)) {
+			if first <= at && at <= last && !yield(at, l.slots[at]) {
+				return
+			}
+		}
+	}
+}
+
 func (n *Node) restoreSlots(cfg Config) {
 	n.log = slotLog{slots: map[uint64]*slot{}, covered: n.me.Applied, keepBytes: cmp.Or(cfg.KeepBytes, defaultKeepBytes), knownAt: n.now}
+	n.setGap(cfg.State.Gap)
+	n.gap.syncedTo, n.gap.fileBytes = n.me.Passed, cmp.Or(cfg.ParkBytes, defaultParkBytes)
 	for _, batch := range cfg.State.Batches {
 		n.pool.add(n.now, batch)
 	}
@@ -67,10 +91,16 @@ func (n *Node) restoreSlots(cfg Config) {
 // learn takes note of proposals and decisions, from whomever.
 func (n *Node) learn(values ...record.Accept) {
 	for _, a := range values {
-		if a.Slot > n.me.Applied && a.Slot <= n.me.Applied+maxAheadSlots {
+		if n.inReach(a.Slot) {
 			n.note(a)
 		}
 	}
+}
+
+// inReach reports whether a slot is one of the next to apply, or to vote for.
+func (n *Node) inReach(at uint64) bool {
+	follows := func(last uint64) bool { return last < at && at <= last+maxAheadSlots }
+	return follows(n.me.Applied) || follows(n.me.floor())
 }
 
 func (n *Node) note(a record.Accept) *slot {
@@ -129,10 +159,11 @@ func (n *Node) release(ids []record.BatchID) {
 func (n *Node) cover(last uint64) {
 	assert.That(last >= n.log.covered, "no accept comes back into force")
 	var ids []record.BatchID
-	for at := n.log.covered + 1; at <= min(last, n.log.top); at++ {
-		if s := n.log.slots[at]; s != nil {
-			ids = append(ids, s.accepted.Value.Batches...)
-		}
+	for _, s := range n.log.between(n.log.covered+1, last) {
+		ids = append(ids, s.accepted.Value.Batches...)
+	}
+	if n.me.Passed <= last {
+		n.setGap(record.Gap{})
 	}
 	n.log.covered = last
 	n.release(ids)
@@ -158,16 +189,21 @@ func (n *Node) votable(s *slot) bool {
 // votedTo returns the last slot that needs no further vote under the ballot.
 func (n *Node) votedTo() uint64 {
 	if n.log.voting.Ballot != n.me.Ballot {
-		return n.me.Applied
+		return n.me.floor()
 	}
-	return max(n.log.voting.To, n.me.Applied)
+	return max(n.log.voting.To, n.me.floor())
 }
 
 func (n *Node) vote() {
 	if !n.me.Sure || n.forgetful() != 0 {
 		return
 	}
-	to, generation := n.votedTo(), n.members.applied.Generation
+	n.passGap()
+	if n.me.Gapped() {
+		n.votePastGap()
+		return
+	}
+	to := n.votedTo()
 	for !n.backlogged() && (to == n.me.Applied || n.log.aheadBytes < maxAheadBytes && !n.log.slots[to].reseats) {
 		s := n.log.slots[to+1]
 		if !n.votable(s) || !n.pool.holdsAll(s.proposal.Value) {
@@ -176,6 +212,11 @@ func (n *Node) vote() {
 		n.accept(s, s.proposal)
 		to++
 	}
+	n.castVote(to, n.members.applied.Generation)
+}
+
+// castVote tells of a vote once all that it rests on is on disk.
+func (n *Node) castVote(to, generation uint64) {
 	if vote := (Prefix{Ballot: n.me.Ballot, To: to}); vote != n.log.voting || generation != n.log.votingIn {
 		assert.That(vote.Ballot.Compare(n.log.voting.Ballot) >= 0, "no vote goes back to a lower ballot")
 		n.log.voting, n.log.votingIn = vote, generation
@@ -215,8 +256,8 @@ func (n *Node) markChosen(p Prefix) {
 		from = max(from, known.To)
 	}
 	n.me.Chosen = p
-	for at := from + 1; at <= min(p.To, n.log.top); at++ {
-		if s := n.log.slots[at]; s != nil && s.proposal.Ballot == p.Ballot {
+	for _, s := range n.log.between(from+1, p.To) {
+		if s.proposal.Ballot == p.Ballot {
 			s.chosen = true
 		}
 	}
@@ -255,6 +296,7 @@ func (n *Node) apply() {
 			return
 		}
 		n.seq.Advance(s.proposal.Value)
+		n.followBranch(s.proposal.Value.Branch)
 		if s.proposal.Value.Seal || n.seq.Full(n.me.Applied) {
 			n.seal()
 		}
@@ -291,7 +333,7 @@ func (n *Node) dropOldSlots() {
 // skipTo drops every slot up to last, which a block or a checkpoint covers.
 func (n *Node) skipTo(last uint64) {
 	var freed []*pooled
-	for at := n.me.Dropped + 1; at <= min(last, n.log.top); at++ {
+	for at := range n.log.between(n.me.Dropped+1, last) {
 		freed = n.dropSlot(at, freed)
 	}
 	n.me.Applied, n.me.Dropped, n.log.knownAt = last, last, n.now

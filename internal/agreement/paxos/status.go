@@ -193,6 +193,9 @@ func (n *Node) sendStatus() {
 	s := *n.me
 	s.SentAt, s.Proposals, s.Charter = n.now, g.proposals, n.charterToTell()
 	s.Listening, s.Sightings = n.listening(), n.sightings()
+	if s.Leading {
+		s.AppliedIn, s.Trail = n.members.applied.Generation, n.seq.LeaseClock().Trail
+	}
 	s.limitHoles()
 	if n.filling.doubtful {
 		clear(s.Answers[:])

@@ -31,7 +31,11 @@ const (
 	kindAccepted
 )
 
-const maxTableBytes = 256 << 20
+const (
+	maxTableBytes = 256 << 20
+	// maxListItems is what a ledger may have: accepts after the applied slots, within gaps, and past the last gap.
+	maxListItems = 3 * maxAheadSlots
+)
 
 // Decode reads a message with its payload, which aliases b. It may return codec.ErrUnknownKind.
 func Decode(b []byte) (Message, error) {
@@ -222,7 +226,7 @@ func (s *Status) append(b []byte) []byte {
 	b = appendUints(codec.AppendUint(b, s.Call), s.Answers[:]...)
 	b = s.Spares.Append(appendList(codec.AppendBool(b, s.Listening), s.Sightings))
 	b = codec.AppendBool(codec.AppendUint(b, s.Disk.KeptTo), s.Hung)
-	return codec.AppendBool(b, s.Disk.Faulty)
+	return appendUints(codec.AppendBool(b, s.Disk.Faulty), s.Passed, s.AppliedIn, s.Trail)
 }
 
 // Append appends the encoding of s.
@@ -260,6 +264,7 @@ func readStatus(r *codec.Reader) *Status {
 	s.Listening, s.Sightings = r.Bool(), readList(r, readSighting)
 	s.Spares = record.ReadSpares(r)
 	s.Disk.KeptTo, s.Hung, s.Disk.Faulty = r.Uint(), r.Bool(), r.Bool()
+	s.Passed, s.AppliedIn, s.Trail = r.Uint(), r.Uint(), r.Uint()
 	return s
 }
 
@@ -269,7 +274,7 @@ func (o Opinion) append(b []byte) []byte {
 	b = appendTimes(appendTimes(codec.AppendUint(b, o.Parent), o.RoundTrip[:]...), o.Price[:]...)
 	b = appendTimes(appendTimes(b, o.Delay[:]...), o.Rest, o.RoundEvery)
 	b = codec.AppendBool(appendTimes(b, o.Lateness[:]...), o.Overflow)
-	return appendTimes(codec.AppendUint(b, o.Seldom), o.SeldomEvery)
+	return codec.AppendBool(appendTimes(codec.AppendUint(b, o.Seldom), o.SeldomEvery), o.Ahead)
 }
 
 func readOpinion(r *codec.Reader) Opinion {
@@ -279,6 +284,7 @@ func readOpinion(r *codec.Reader) Opinion {
 		Parent: readSet(r), RoundTrip: readPerCore(r, readTime), Price: readPerCore(r, readTime),
 		Delay: readPerCore(r, readTime), Rest: readTime(r), RoundEvery: readTime(r),
 		Lateness: readPerCore(r, readTime), Overflow: r.Bool(), Seldom: readSet(r), SeldomEvery: readTime(r),
+		Ahead: r.Bool(),
 	}
 }
 
@@ -288,7 +294,8 @@ func (l *Ledger) append(b []byte) []byte {
 	for _, run := range l.Heard {
 		b = codec.AppendFixed(b, uint64(run))
 	}
-	return l.Voter.Spares.Append(appendList(appendTimes(codec.AppendFixed(b, l.Trail), l.Age), l.Accepts))
+	b = l.Voter.Spares.Append(appendList(appendTimes(codec.AppendFixed(b, l.Trail), l.Age), l.Accepts))
+	return l.Gap.Append(b)
 }
 
 func readLedger(r *codec.Reader) *Ledger {
@@ -296,7 +303,7 @@ func readLedger(r *codec.Reader) *Ledger {
 		Voter:    record.Voter{Promised: record.ReadBallot(r), Incarnations: record.ReadIncarnations(r), Whole: r.Bool(), Branch: r.Uint()},
 		Unsynced: r.Uint(), Heard: readPerCore(r, readRun), Trail: r.Fixed(), Age: readTime(r), Accepts: readList(r, record.ReadAccept),
 	}
-	l.Voter.Spares = record.ReadSpares(r)
+	l.Voter.Spares, l.Gap = record.ReadSpares(r), record.ReadGap(r)
 	return l
 }
 
@@ -349,7 +356,7 @@ func appendList[T interface{ Append(b []byte) []byte }](b []byte, list []T) []by
 }
 
 func readList[T any](r *codec.Reader, read func(*codec.Reader) T) (list []T) {
-	for n := r.Int(min(maxAheadSlots, r.Len())); n > 0 && r.Err() == nil; n-- {
+	for n := r.Int(min(maxListItems, r.Len())); n > 0 && r.Err() == nil; n-- {
 		list = append(list, read(r))
 	}
 	return list

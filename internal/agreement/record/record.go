@@ -116,4 +116,6 @@ type State struct {
 	// other batch counts as released.
 	Accepts []Accept
 	Batches []Batch
+	// Gap is the one in force, if any.
+	Gap Gap
 }

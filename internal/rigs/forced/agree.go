@@ -68,6 +68,7 @@ func (p *AgreementPolicy) Plan(v *paxos.View) paxos.Plan {
 		plan.Opinion.Seldom = p.anyCores(v)
 		plan.Opinion.SeldomEvery = time.Duration(p.random.Int64N(int64(time.Second)))
 		plan.Opinion.Late, plan.Opinion.Parent = p.random.IntN(2) == 0, paxos.Only(p.anyCore(v.All))
+		plan.Pass, plan.Opinion.Ahead = p.random.IntN(2) == 0, p.random.IntN(2) == 0
 		plan.FeedRate = 1 << p.random.IntN(40) >> 1
 		plan.WindowBytes, plan.Opinion.Price[p.anyCore(v.All)] = 1<<p.random.IntN(30), time.Duration(p.random.Int64N(int64(time.Second)))
 		plan.Opinion.Heir, plan.Opinion.Fit, plan.Opinion.Complains = p.anyCore(v.All), p.random.IntN(2) == 0, p.random.IntN(2) == 0

@@ -102,6 +102,8 @@ type Core struct {
 	blocks chan sequencer.Cut
 	// wanted has a damaged block that a reader waits for.
 	wanted chan uint64
+	// unparks has the one read of parked slots that is open.
+	unparks chan paxos.Unpark
 	// unwritten, held back since unwrittenAt, belongs to the machine's goroutine.
 	unwritten   []record.Record
 	unwrittenAt time.Duration
@@ -147,6 +149,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		start: time.Now(), presses: newPresses(config.Packing), turns: turns{owed: wake.New()},
 		inbox: make(chan received, inboxMessages), writes: task.NewQueue[write](task.System), synced: make(chan int, 1),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
+		unparks: make(chan paxos.Unpark, 1),
 	}
 	c.tracer = tracer{tell: config.Trace, name: c.name}
 	disk := &vfs.Patient{FS: cmp.Or[vfs.FS](config.FS, vfs.OS{})} // What a start cannot read costs the core its votes.
@@ -276,7 +279,7 @@ func (c *Core) run(watchArchives func(context.Context)) {
 	defer c.node.FlushLog()
 	var group sync.WaitGroup
 	for _, job := range []func(context.Context){
-		c.agree, c.write, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.steward.Run,
+		c.agree, c.write, c.unpark, c.publish, c.keepHouse, c.recordRevocations, c.links.run, c.history.run, c.steward.Run,
 		c.keeper.Run, c.checkGuess, c.tellLosses, c.answerBackups, c.fleet.Run,
 		c.showSpare, c.noteReach, c.reachFirstFormat, watchArchives,
 	} {

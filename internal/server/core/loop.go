@@ -119,6 +119,9 @@ func (c *Core) carryOut(effects paxos.Effects) {
 		c.tellHistory(*effects.Charter)
 	}
 	c.handToWriter(effects)
+	if effects.Unpark.Slot > 0 {
+		c.unparks <- effects.Unpark
+	}
 	if n := effects.Nominated; n.Reason != "" {
 		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.name(n.Heir), n.Reason))
 	}

@@ -50,6 +50,7 @@ type writer struct {
 	filling []stream.Block // For holes up to there. They are stored before the frame.
 	accepts map[uint64]record.Accept
 	batches map[record.BatchID]batch
+	gap     record.Gap
 	index   []span
 	tally   tally
 
@@ -77,7 +78,7 @@ func (w *writer) advance(h stream.Header) {
 	} else {
 		maps.DeleteFunc(w.accepts, func(slot uint64, _ record.Accept) bool { return slot <= h.LastSlot })
 	}
-	w.last = h
+	w.last, w.gap = h, w.gap.After(h.LastSlot)
 }
 
 func (w *writer) accept(a record.Accept) error {
@@ -244,6 +245,12 @@ func (l *Log) add(r record.Record) error {
 	case record.Accept:
 		w.frame.add(kindAccept, r.Append(nil))
 		return w.accept(r)
+	case record.Gap:
+		w.addGap(gapItem{gap: r})
+	case record.Park:
+		return l.park(r)
+	case record.Forsake:
+		w.forsake(r)
 	case record.Voter:
 		w.voter = r
 		w.frame.add(kindVoter, appendVoter(nil, r))
@@ -310,7 +317,7 @@ func (l *Log) flush() error {
 		l.evictRange(w.cooling, w.cooled, length)
 		w.cooled += length
 	}
-	return nil
+	return l.dropParked()
 }
 
 func (l *Log) writeFrame(file vfs.File) error {
@@ -386,6 +393,9 @@ func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 		w.frame.add(kindPlace, w.last.Append(nil))
 	}
 	w.frame.add(kindVoter, appendVoter(nil, w.voter))
+	if w.gap.End().Slot > 0 {
+		w.addGap(gapItem{gap: w.gap})
+	}
 	for _, id := range w.sortedBatches() {
 		w.addBatch(w.batchOf(id))
 	}

@@ -21,7 +21,8 @@ const (
 	kindBlock                       // Data: a blockEntry.
 	kindPlace                       // The header of the block that is now the last: see rewind.go.
 	kindPackedBatch                 // A batch id; data: entries, as a row of package pack.
-	lastKind        = kindPackedBatch
+	kindGap                         // A gapItem: see parked.go. Since format 7.
+	lastKind        = kindGap
 )
 
 func (k kind) isBatch() bool { return k == kindBatch || k == kindPackedBatch }

@@ -255,6 +255,7 @@ type listing struct {
 	patches     []uint64 // See convert.go.
 	patchSizes  map[uint64]int64
 	temporaries []string
+	parked      []parkedFile
 	resent      []segment // Only their numbers, and the bytes of resends.
 }
 
@@ -295,7 +296,8 @@ func isOwn(name string) bool {
 	_, isAside := parseAside(name)
 	_, isFill := parseFill(name)
 	_, isCheckpoint := parseCheckpoint(name)
-	return isSegment || isFill || isCheckpoint || isPatch || isAside || isSnapshot ||
+	_, isParked := parseParked(name)
+	return isSegment || isParked || isFill || isCheckpoint || isPatch || isAside || isSnapshot ||
 		name == metaName || name == commitName
 }
 
@@ -309,7 +311,11 @@ func (f folder) list() (listing, error) {
 		checkpoint, isCheckpoint := parseCheckpoint(e.Name)
 		block, isPatch := parsePatch(e.Name)
 		number, resent, isResent := parseResent(e.Name)
+		parked, isParked := parseParked(e.Name)
 		switch {
+		case isParked:
+			parked.bytes = e.Size
+			found.parked = append(found.parked, parked)
 		case isResent:
 			found.resent = append(found.resent, segment{number: number, bytes: resent})
 		case temporary && (isOwn(name) || isUpload(name)):

@@ -296,6 +296,7 @@ func (l *Log) loadSegments(marked position) (t tail, err error) {
 		return t, err
 	}
 	l.adoptFiles(files)
+	l.parked = files.parked
 	l.nextSegment = max(l.nextSegment, l.meta.firstSegment)
 	for _, s := range slices.Backward(files.segments) {
 		l.nextSegment = max(l.nextSegment, s.number+1)
@@ -474,6 +475,8 @@ func (w *writer) replay(it item) error {
 		w.advance(entry.header)
 	case kindPlace:
 		w.moveTo(stream.ReadHeader(it.fields))
+	case kindGap:
+		w.setGap(readGapItem(it.fields))
 	case kindBody:
 	default:
 		return codec.ErrMalformed
@@ -516,7 +519,7 @@ func (l *Log) state(sure bool) record.State {
 	w := &l.w
 	assert.That(l.checkpoint.Header.Number <= w.last.Number, "a start replays forward")
 	s := record.State{
-		Voter: w.voter, Sure: sure, Last: w.last, Accepts: w.sortedAccepts(),
+		Voter: w.voter, Sure: sure, Last: w.last, Accepts: w.sortedAccepts(), Gap: w.gap,
 		Checkpoint: l.checkpoint.Header, Table: l.checkpoint.Table,
 	}
 	for _, id := range w.sortedBatches() {

@@ -23,6 +23,10 @@ func (l *Log) Fits(records []record.Record) bool {
 			bytes += int64(cmp.Or(len(r.Packed), len(r.Entries)))
 		case record.Block:
 			bytes += int64(len(r.Body))
+		case record.Park:
+			for _, b := range r.Parked.Batches {
+				bytes += recordBytes + int64(cmp.Or(len(b.Packed), len(b.Entries)))
+			}
 		case record.Rebase:
 			bytes += int64(len(r.Table))
 		}

@@ -173,6 +173,7 @@ type Log struct {
 	end       stream.Header  // Of the last that is kept: see rewind.go.
 	holeDoubt holeDoubt
 	resent    map[uint64]int64 // By segment: see resent.go.
+	parked    []parkedFile
 	// These are replaced and never changed. The checkpoints are by rising block.
 	fills       []segment
 	checkpoints []checkpointFile
@@ -263,6 +264,9 @@ func (l *Log) Space() (used, free int64, err error) {
 	}
 	for _, fill := range l.fills {
 		used += fill.bytes
+	}
+	for _, p := range l.parked {
+		used += p.bytes
 	}
 	for _, c := range l.checkpoints {
 		used += c.bytes

@@ -29,6 +29,8 @@ const (
 	// While the cluster waits for this core, the first window holds so much of the stream. Any link that has
 	// carried the stream is rid of that before a parent times out.
 	standstillFor = outage / 2
+	// leastGap is the lag from which a core that commits wait for votes past its gap.
+	leastGap = outage
 )
 
 // catchUp decides when a core is late, and whose blocks it then takes in place of
@@ -39,6 +41,8 @@ type catchUp struct {
 	missed bool
 	// lateAt is when it last was.
 	lateAt time.Duration
+	// unpushedAt is when it last was, and did not vote past a gap.
+	unpushedAt time.Duration
 	// carried is the stream's bytes a second on the wire, when it last was on time.
 	carried float64
 	// excused is the lag that blocks could not make up, while it pulls the batches of that time.
@@ -132,6 +136,19 @@ func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration, refilling bool
 	}
 }
 
+// votePastGap returns Plan.Pass and Opinion.Ahead. A core passes what it lacks if commits wait for it, unless that
+// takes no longer to fetch. It then votes for as long as it keeps up, since each byte still comes once.
+func (u *catchUp) votePastGap(v *paxos.View) (pass, ahead bool) {
+	me := v.Me()
+	pass = u.missed && v.Lag > leastGap
+	keepsUp := me.Opinion.Ahead && me.Vote.To+fewSlots >= headOf(v, v.Reachable)
+	ahead = me.Gapped() && (u.missed || keepsUp)
+	if u.late && !ahead {
+		u.unpushedAt = v.Now
+	}
+	return pass, ahead
+}
+
 // outranParent reports whether the core has all that its parent can send, and has gained all that it could by that.
 func (u *catchUp) outranParent(v *paxos.View) bool {
 	p := &v.Peers[u.parent]
@@ -152,7 +169,7 @@ func inMemory(v *paxos.View) paxos.Set {
 func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Duration, timeout time.Duration) {
 	me, slotsWillDo := v.Me(), inMemory(v) != 0
 	if !u.late && (slotsWillDo || headOf(v, v.Reachable) <= me.Applied) {
-		*u = catchUp{lateAt: u.lateAt, excused: u.excused, parent: v.Self}
+		*u = catchUp{lateAt: u.lateAt, unpushedAt: u.unpushedAt, excused: u.excused, parent: v.Self}
 		return
 	}
 	if !u.begun {

@@ -79,9 +79,11 @@ func chooseHeir(v *paxos.View, w *ways) record.Core {
 	return best
 }
 
+// fewSlots are fetched in a few round trips.
+const fewSlots = 128
+
 // foremost returns those of the cores that could lead without catching up first.
 func foremost(v *paxos.View, cores paxos.Set) paxos.Set {
-	const fewSlots = 128
 	head := headOf(v, cores)
 	return cores.Where(func(c record.Core) bool { return v.Peers[c].Applied+fewSlots >= head })
 }

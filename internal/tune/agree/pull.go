@@ -30,7 +30,7 @@ func (t *Tuner) Pull(v *paxos.View, lack paxos.Lack) (record.Core, time.Duration
 	standing, queue := t.queueFrom(v, from)
 	wait := t.lastDetail.trailWait + trips[from]/2 + 2*queue
 	// The news of a batch trails it by as long as statuses are spared.
-	pushedFrom := t.catchUp.lateAt + trips[from] + 2*t.beat + sparedFor(v, &v.Peers[from])
+	pushedFrom := t.catchUp.unpushedAt + trips[from] + 2*t.beat + sparedFor(v, &v.Peers[from])
 	switch {
 	case lack.Stray || v.Now-lack.Age <= pushedFrom:
 		wait = 0 // its maker is no more, or it was made while nothing was pushed here

@@ -14,7 +14,7 @@ import (
 func takers(v *paxos.View, w *ways) paxos.Set {
 	return v.Others().Where(func(c record.Core) bool {
 		p := &v.Peers[c]
-		return p.Run != 0 && !p.Opinion.Late && (w.alive.Has(c) || v.Now-p.HeardAt < standsFor)
+		return p.Run != 0 && (!p.Opinion.Late || p.Opinion.Ahead) && (w.alive.Has(c) || v.Now-p.HeardAt < standsFor)
 	})
 }
 
