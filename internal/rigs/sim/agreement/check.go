@@ -74,11 +74,12 @@ func newChecker(w *world) checker {
 	}
 }
 
-func (d *disk) opened(state record.State) {
+func (d *disk) opened(log *store.Log, state record.State) {
 	d.contents = contents{below: state.Last.NextIndex(), batched: map[content]bool{}}
 	for _, b := range state.Batches {
 		d.synced([]record.Record{b})
 	}
+	d.noteParked(log, state.Gap)
 	if state.Sure {
 		d.trusted()
 	}
@@ -87,6 +88,7 @@ func (d *disk) opened(state record.State) {
 
 func (d *disk) synced(records []record.Record) {
 	for _, r := range records {
+		d.noteGap(r)
 		switch r := r.(type) {
 		case record.Batch:
 			eachCommandIn(r.Entries, func(c content) { d.batched[c] = true })

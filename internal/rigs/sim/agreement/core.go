@@ -33,6 +33,8 @@ type core struct {
 	left       bool         // it has lost its seat
 	doomed     bool         // its removal was asked for
 	spare      record.Spare // zero unless it is one
+	// starved counts the faults that hold back its backlog.
+	starved int
 	// strayShare is how many of its spare's messages a former machine gets.
 	strayShare float64
 	// successor is the machine that has its address since a restore.
@@ -102,7 +104,7 @@ type process struct {
 // standing is what a trace reports when it changes.
 type standing struct {
 	sure, leading bool
-	late          bool
+	late, gapped  bool
 	parent        paxos.Set
 	ballot        record.Ballot
 	incarnations  record.Incarnations
@@ -140,7 +142,7 @@ func (c *core) start() {
 		Self: c.id, Ticket: c.ticket, Spare: c.spare, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
 		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
 		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
-		Holes: log.Holes, Doubts: log.Doubts,
+		Holes: log.Holes, Doubts: log.Doubts, ParkBytes: w.shape.parkBytes,
 	})
 	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
 	p.noteCharter(log.Charter())
@@ -148,6 +150,7 @@ func (c *core) start() {
 		p.node.Authorize(record.Manifest{Rank: record.FirstRank, Origin: p.node.WantedManifest().Origin})
 	}
 	p.startSteward(seq)
+	p.finalize()
 	p.node.SetFleet(w.shape.fleet)
 	p.reportDisk()
 	p.showSpare()
@@ -172,7 +175,7 @@ func (c *core) tune(settings forced.Settings) {
 }
 
 func (c *core) receive(from *core, m paxos.Message) {
-	if p := cmp.Or(c.successor, c).process; p != nil {
+	if p := cmp.Or(c.successor, c).process; p != nil && !p.withheld(m) {
 		if from.process != nil {
 			p.greet(from.process)
 		}
@@ -196,10 +199,10 @@ func (c *core) describe() string {
 		return fmt.Sprintf("core %d/%d: down", c.id, c.ticket)
 	}
 	s := p.node.View().Me()
-	return fmt.Sprintf("core %d/%d: generation %d, voted in %d, sure %v, leading %v, ballot %s, proposed %d, vote %s:%d, chosen %s:%d, applied %d, dropped %d, "+
+	return fmt.Sprintf("core %d/%d: generation %d, voted in %d, sure %v, leading %v, ballot %s, proposed %d, vote %s:%d, chosen %s:%d, applied %d, passed %d, dropped %d, "+
 		"block %d, base %d, have %v, closed %d, incarnations %v, recovery %+v, transferring %v, blocked %v, %+v",
 		c.id, c.ticket, s.Generation, s.VotedIn, s.Sure, s.Leading, short(s.Ballot), s.Proposed, short(s.Vote.Ballot), s.Vote.To, short(s.Chosen.Ballot), s.Chosen.To,
-		s.Applied, s.Dropped, p.log.Last().Number, s.Disk.Base, s.Have, s.Closed, s.Incarnations, p.node.Recovery(),
+		s.Applied, s.Passed, s.Dropped, p.log.Last().Number, s.Disk.Base, s.Have, s.Closed, s.Incarnations, p.node.Recovery(),
 		p.node.Transferring(), p.node.View().BlockedFor, s.Opinion)
 }
 
@@ -286,6 +289,7 @@ func (p *process) poll() {
 	}
 	p.queued = append(p.queued, effects.Records...)
 	p.write()
+	p.unpark(effects.Unpark)
 	p.checkRepairs(effects)
 	if len(p.waiting) > 0 {
 		_, retryAt := p.node.Room(now, p.waitingBytes)
@@ -297,7 +301,7 @@ func (p *process) poll() {
 
 func (p *process) noteStanding() {
 	me := p.node.View().Me()
-	was, is := p.standing, standing{sure: me.Sure, leading: me.Leading, late: me.Opinion.Late, parent: me.Opinion.Parent, ballot: me.Ballot, incarnations: me.Incarnations}
+	was, is := p.standing, standing{sure: me.Sure, leading: me.Leading, late: me.Opinion.Late, gapped: me.Gapped(), parent: me.Opinion.Parent, ballot: me.Ballot, incarnations: me.Incarnations}
 	if is == was {
 		return
 	}

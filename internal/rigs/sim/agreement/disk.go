@@ -104,7 +104,7 @@ func (d *disk) open() (*store.Log, record.State) {
 		w.result.Recoveries++
 	}
 	d.failing = false
-	d.opened(state)
+	d.opened(log, state)
 	return log, state
 }
 

@@ -18,12 +18,16 @@ func (w *world) unleash() {
 		w.changeCores, w.changeCores, w.haunt, w.setAside, w.layTrap, w.replaceSome, w.rot, w.changeBesideBadDisks,
 	}
 	share := pick(w.rng, 0.2, 0.5, 1)
-	w.deal(append(slices.DeleteFunc(kinds, func(func()) bool { return !w.chance(share) }), w.copyDisk))
+	kinds = append(slices.DeleteFunc(kinds, func(func()) bool { return !w.chance(share) }), w.copyDisk)
+	w.deal(append(kinds, w.gapFaults(len(kinds))...))
 }
 
 // deal starts the cores, and faults of some kinds.
 func (w *world) deal(kinds []func()) {
 	gap := w.between(100*time.Millisecond, time.Second)
+	if w.shape.latest {
+		gap *= 2 // A gap opens only while commits go on.
+	}
 	var next func()
 	next = func() {
 		if w.faulty {

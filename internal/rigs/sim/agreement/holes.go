@@ -41,7 +41,7 @@ func (p *process) checkCheckpoint(checkpoint record.Checkpoint) {
 // pickFile returns a segment, a fill, a checkpoint or a snapshot, if there is one.
 // Half of the time it is one of the last segments.
 func (w *world) pickFile(files faultfs.Snapshot) (string, bool) {
-	kinds := pick(w.rng, []string{".log"}, []string{".log", ".fill", ".checkpoint", ".snapshot"})
+	kinds := pick(w.rng, []string{".log"}, []string{".log", ".fill", ".checkpoint", ".snapshot", ".parked"})
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
 		return !slices.Contains(kinds, path.Ext(name)) || len(files[name]) == 0
 	})
@@ -110,7 +110,7 @@ func (p *process) scrubSoon() {
 // noteMended ends a disk's time as a bad one.
 func (p *process) noteMended() {
 	p.noteSpoiled()
-	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.sure && !p.node.Filling() && p.log.Uncovered() == 0 {
+	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.sure && !p.standing.gapped && !p.node.Filling() && p.log.Uncovered() == 0 {
 		d.unmended = false
 		d.trusted()
 	}

@@ -363,6 +363,9 @@ func (p benchingPolicy) Plan(v *paxos.View) paxos.Plan {
 	if p.w.nominees != 0 {
 		plan.Nominate, plan.Opinion.Heir = p.w.nominees.Has(v.Self) && v.Me().Ballot.Run != v.Me().Run, v.Self
 	}
+	if p.w.shape.eager && p.w.faulty {
+		plan.Pass, plan.Opinion.Ahead = true, v.Me().Gapped()
+	}
 	if p.w.benched != 0 {
 		plan.Benched, plan.Covered = plan.Benched&v.Learners|p.w.benched, p.w.covered
 	}

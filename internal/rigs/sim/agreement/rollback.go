@@ -83,6 +83,7 @@ func (w *world) rollBack() {
 	w.checkPositions(epoch, next.check.blocks)
 	w.checkFormers(&next.check)
 	w.result.Spares += next.result.Spares
+	w.result.Forsaken += next.result.Forsaken
 }
 
 // secondHistory returns a world with no machines, in which only blocks are checked.

@@ -40,6 +40,8 @@ type Options struct {
 	// Otherwise the seed picks among all policies.
 	RandomPolicies bool
 	Retentions     Retentions
+	// Gaps has cores vote past gaps. Otherwise the seed picks whether they do.
+	Gaps bool
 	// Packed has each batch packed at a level of its own.
 	Packed bool
 	// Trace, if set, is told of each fault and each change in a core's standing.
@@ -113,6 +115,8 @@ type Result struct {
 	Generations, Regions int
 	// Expiries counts the trims that the retention made, and Fills the runs of blocks that came for holes.
 	Expiries, Fills int
+	// Passes counts the gaps that were passed. Parks counts the files of parked slots, Unparked their reads, and Forsaken the gaps given up.
+	Passes, Parks, Unparked, Forsaken int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -175,6 +179,7 @@ type shape struct {
 	encoded              bool    // messages go through the wire format
 	restored             bool    // the cluster begins with a restore
 	manyWrongClocks      bool    // more than one wall clock may be wrong
+	gapShape
 }
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -252,6 +257,7 @@ func (w *world) populate() {
 
 func (w *world) run() {
 	w.drawShape()
+	w.drawGaps()
 	w.tracef("%+v", w.shape)
 	w.populate()
 	w.startLines()

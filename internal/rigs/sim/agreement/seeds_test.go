@@ -19,6 +19,7 @@ var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seedCount = flag.Int("seeds", 0, "how many seeds to run; by default 12 for each processor")
 	random    = flag.Bool("random", false, "give every core the random policy")
+	gaps      = flag.Bool("gaps", false, "have cores vote past gaps in every seed, and not in a third")
 	retain    = flag.String("retentions", "", "'none', 'measured' sizes and ages, or also 'uneven' logs; by default the seed picks")
 	trace     = flag.Bool("story", false, "print each fault and each change in a core's standing")
 	failures  = flag.Int64("failures", 5, "stop after this many failures")
@@ -43,7 +44,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(results)) && failed.Load() < *failures; i = next.Add(1) - 1 {
-				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random, Retentions: agreement.Retentions(*retain)}
+				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random, Gaps: *gaps, Retentions: agreement.Retentions(*retain)}
 				if *trace {
 					options.Trace = os.Stdout
 				}
@@ -53,8 +54,8 @@ func TestSeeds(t *testing.T) {
 					if breach, _ := errors.AsType[*agreement.RuleError](err); !*safety || breach.Rule != agreement.Progress && breach.Rule != agreement.NoFailure {
 						failed.Add(1)
 					}
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/rigs/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -retentions=%s -story",
-						options.Seed, err, options.Seed, *random, *retain)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/rigs/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -gaps=%v -retentions=%s -story",
+						options.Seed, err, options.Seed, *random, *gaps, *retain)
 				}
 			}
 		})
@@ -93,6 +94,10 @@ func summarize(results []agreement.Result) string {
 		sum.Regions += r.Regions
 		sum.Expiries += r.Expiries
 		sum.Fills += r.Fills
+		sum.Passes += r.Passes
+		sum.Parks += r.Parks
+		sum.Unparked += r.Unparked
+		sum.Forsaken += r.Forsaken
 		settled, survived = append(settled, r.Settled), append(survived, r.Survived)
 	}
 	sum.Settled, sum.Survived = slices.Max(settled), slices.Max(survived)
