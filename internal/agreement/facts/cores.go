@@ -133,7 +133,7 @@ func ReseatIn(batch []byte) (motion Reseat, ok bool) {
 	if string(r.Bytes()) != reseatKind {
 		return motion, false
 	}
-	err := decode(r.Bytes(), &motion)
+	err := decode(r.Rest(), &motion)
 	return motion, err == nil
 }
 

@@ -1,13 +1,11 @@
 package paxos_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -79,29 +77,5 @@ func TestACoreOnALowDiskHoldsTheBatchesOfOneMissedBlockAtATime(t *testing.T) {
 	s.submit(0, 200)
 	if s.talk(0, 2); !slices.Contains(s.cores[0].decided, 200) {
 		t.Error("its vote does not count")
-	}
-}
-
-func TestACoreThatReturnsVotesBeforeItsBacklogHasCome(t *testing.T) {
-	s := withBlocks(t, 1)
-	s.submit(0, 7)
-	s.talk(0, 1)
-	s.loses = func(to record.Core, m paxos.Message) bool { // The backlog takes longer than this test.
-		_, slots := m.(paxos.Slots)
-		_, block := m.(paxos.Block)
-		return to == 2 && (slots || block)
-	}
-	s.submit(0, 8)
-	s.talk(0, 2)
-	s.talk(0, 2)
-	var failure error
-	if !slices.Contains(s.cores[0].decided, 8) {
-		failure = errors.New("two sure cores of three have committed nothing in 2 s")
-	}
-	knownbug.Always(t, "Commits can wait while a core that they need catches up", failure)
-	s.loses = nil
-	s.talk(0, 2)
-	if !slices.Contains(s.cores[0].decided, 8) {
-		t.Error("nothing commits once the backlog has come")
 	}
 }

@@ -16,7 +16,7 @@ import (
 // puppet is a policy that does nothing unless the script says so.
 type puppet struct {
 	nominate   bool
-	late       bool
+	late, pass bool
 	parent     paxos.Set
 	gone, deaf paxos.Set
 	wantBytes  int
@@ -35,6 +35,7 @@ func (p *puppet) Plan(v *paxos.View) paxos.Plan {
 		plan.SealEvery, plan.SealBytes = 2*time.Second, 1<<20
 	}
 	plan.Benched, plan.Covered, plan.Opinion.Late = p.benched, p.covered, p.late
+	plan.Pass = p.pass
 	plan.WantBytes, p.nominate = p.wantBytes, false
 	return plan
 }
@@ -106,7 +107,7 @@ func (s *script) boot(c record.Core, state record.State) {
 	m := &member{}
 	m.Node = paxos.New(s.now, paxos.Config{
 		Self: c, Cores: facts.Founders("scripted", []string{"a", "b", "c", "d", "e", "f", "g"}[:len(s.cores)]...), Run: s.runs, Charter: record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 1}},
-		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c], Spare: s.spares[c], Draw: s.draws[c],
+		State: state, Sequencer: seq, Policy: &m.policy, Retention: s.retentions[c], Spare: s.spares[c], Draw: s.draws[c], ParkBytes: 1,
 		Holes: func() record.Holes { return m.holes }, Doubts: func() bool { return m.doubts },
 	})
 	s.cores[c] = m
@@ -136,6 +137,9 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 		m.Synced(s.now, m.unsynced)
 		m.unsynced = 0
 	}
+	if effects.Unpark.Slot > 0 {
+		m.Unparked(s.now, m.parked(effects.Unpark.Slot))
+	}
 	for _, checkpoint := range effects.Checkpoints {
 		m.checkpoints = append(m.checkpoints, checkpoint.Header.Number)
 	}
@@ -155,6 +159,16 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 			}
 		}
 	}
+}
+
+// parked returns the run with a slot that the core has given to its log.
+func (m *member) parked(slot uint64) record.Parked {
+	for _, r := range m.stored {
+		if park, ok := r.(record.Park); ok && slot <= park.Parked.Last() {
+			return park.Parked
+		}
+	}
+	return record.Parked{}
 }
 
 func (s *script) deliver(from, to record.Core, m paxos.Message) {

@@ -2,7 +2,8 @@ package restore
 
 // Disks can hold different accepts for a slot. A restore decides among them as a new leader would: a decided block
 // stands, and otherwise the highest ballot. A value that was decided is that of every later ballot, so no disk
-// overrules a vote that helped to decide it. And a core votes in slot order, so one disk has the whole run that stands.
+// overrules a vote that helped to decide it. And a core votes in slot order, so one disk has the whole run that stands,
+// unless a core has voted past a gap: see gaps.go.
 //
 // A leader hears from a majority, and a restore may not. A disk that is lost can have had a still higher ballot,
 // which took up the value that loses here. So to leave out any source's accepted commands takes consent.

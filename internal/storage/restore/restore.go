@@ -63,7 +63,7 @@ type job struct {
 }
 
 func (j *job) run(ctx context.Context) (_ store.Report, err error) {
-	j.line, err = join(ctx, j.From)
+	j.line, err = joinAcrossGaps(ctx, j.From, j.Limits)
 	if err != nil {
 		return store.Report{}, err
 	}

@@ -171,3 +171,33 @@ func (l *Log) readParked(p parkedFile) (_ record.Parked, err error) {
 	}
 	return decodeParked(data)
 }
+
+// ErrGap is the doubt about a folder whose core had voted past a gap.
+var ErrGap = errors.New("its core was catching up, and had voted for later commands than this log reaches; " +
+	"a restore needs its data folder together with that of a core which has the commands in between")
+
+// Gap returns the one that the folder's core had yet to close, if the View takes its votes.
+func (v *View) Gap() record.Gap {
+	if v.log().meta.content.current {
+		return record.Gap{}
+	}
+	return v.log().w.gap
+}
+
+// ReadParked is as a Log's.
+func (v *View) ReadParked(slot uint64) (record.Parked, error) {
+	return v.log().ReadParked(v.Gap().Branch, slot)
+}
+
+// Accept returns the one in force for a slot, with its batches. It has no ballot if there is none.
+func (v *View) Accept(slot uint64) (a record.Accept, batches []record.Batch) {
+	w := &v.log().w
+	a = w.accepts[slot]
+	for _, id := range a.Value.Batches {
+		batches = append(batches, w.batchOf(id))
+	}
+	return a, batches
+}
+
+// DoubtBesideGap returns Report.Doubt without ErrGap.
+func (v *View) DoubtBesideGap() error { return v.report.Doubt }

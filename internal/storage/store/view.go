@@ -156,6 +156,9 @@ func (v *View) loadAside() error {
 // Report describes the log, with the holes that reads have met so far.
 func (v *View) Report() Report {
 	r := v.report
+	if v.Gap().End().Slot > 0 {
+		r.Doubt = errors.Join(r.Doubt, ErrGap)
+	}
 	for _, l := range v.logs {
 		l.describeHoles(&r)
 	}

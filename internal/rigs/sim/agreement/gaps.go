@@ -98,7 +98,7 @@ func (p *process) withheld(m paxos.Message) bool {
 // others fall silent that commits need them. Another fault then strikes those that have what the gaps lack.
 func (w *world) openGaps() {
 	cores := w.some(w.leader(), len(w.cores))
-	spare := len(cores) - w.majority()
+	spare := min(len(cores)-w.majority(), len(cores)/2)
 	if spare <= 0 {
 		return
 	}

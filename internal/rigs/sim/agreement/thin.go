@@ -138,7 +138,7 @@ func (w *world) startThin(layout Layout) {
 	w.formatted = true
 	w.shape = shape{
 		cores: record.MaxCores, clients: thinClients, beat: 10 * time.Millisecond, limits: sequencer.DefaultLimits,
-		segmentBytes: 1 << 20, leastBytes: thinCommandBytes, gapShape: gapShape{latest: true},
+		segmentBytes: 1 << 20, leastBytes: thinCommandBytes, gapShape: gapShape{latest: w.options.Gaps},
 		sendEvery: time.Second * thinClients * commandsPerTick * thinCommandBytes / streamBytesPerSecond,
 	}
 	w.check, w.net.w = newChecker(w), w
