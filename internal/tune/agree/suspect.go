@@ -239,7 +239,8 @@ func (t *Tuner) complaintsStand(v *paxos.View, o paxos.Opinion) bool {
 		trip := opinionOf(v, &o, c).RoundTrip[owner]
 		return 0 < trip && trip <= negligible
 	})
-	flooded := t.comeback.underWay(v.Now) && nextDoor == 0
+	silentBefore := t.comeback.since-v.Peers[owner].HeardAt > t.lastDetail.patience
+	flooded := t.comeback.underWay(v.Now) && nextDoor == 0 && !silentBefore
 	doubtful := won && (content || v.Me().Opinion.Late || flooded)
 	return !doubtful || v.Now-t.takeovers.backedAt > t.allowance(t.lastDetail)
 }
