@@ -16,7 +16,6 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/server/node"
@@ -189,6 +188,23 @@ func TestASubscriberTakesNoOldReadIndex(t *testing.T) {
 
 func TestALoneReceiverCannotPoseAsAnOldOne(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		knownbug.Always(t, "A hostile receiver can pose as one of v0.4.0", (&liar{alone: true, unsigned: true}).staleIndex(t))
+		if err := (&liar{alone: true, unsigned: true}).staleIndex(t); err != nil {
+			t.Error(err)
+		}
 	})
+}
+
+func TestALoneReceiversUnsignedWordDecidesNothing(t *testing.T) {
+	for name, claim := range map[string]error{
+		"a trim":  &tidewater.TrimmedError{Oldest: 9},
+		"a loss":  &tidewater.LostError{Next: 9},
+		"an undo": &tidewater.EpochError{Epoch: 8, FirstIndex: 1},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			reader := (&liar{claim: claim, alone: true}).reader(t, coretest.Start(t))
+			if err := firstError(t, reader, tidewater.Position{Index: 5, Epoch: 7}); err != nil {
+				t.Errorf("the reader believes %v", err)
+			}
+		})
+	}
 }

@@ -74,7 +74,6 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 		at, err := readIndex(ctx)
 		return at.NextEpoch, err
 	}
-	remote.LearnFormat = current.FormatLearner(life, credentials, network, remote.References)
 	return &Subscriber{Reader: Reader{source: remote, readIndex: readIndex, snapshots: remote, cluster: credentials.Cluster()}, end: end}, nil
 }
 

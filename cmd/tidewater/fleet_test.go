@@ -20,7 +20,6 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
-	"tidewater.example/tidewater/internal/server/node"
 )
 
 // background runs the program until the test ends.
@@ -152,45 +151,6 @@ func TestTheRosterAndItsTimesOutlastAllCores(t *testing.T) {
 	for ctx, err := testContext(t), error(nil); err == nil; _, err = os.Stat(former) {
 		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
 			t.Fatal("the file stays")
-		}
-	}
-}
-
-func TestStatusNamesADepotThatMissedTheUpgrade(t *testing.T) {
-	processtest.Parallel(t, processtest.SmallCluster)
-	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "2")
-	check := func() outcome {
-		return finish(t, program(t, "status", "--fleet", "--check", "--credentials", devcluster.CredentialsFile(d.dir, devcluster.Operator), "--cores", d.nodes[0].Address()), "")
-	}
-	dial := func(name string, protocol node.Protocol) error {
-		credentials := must(identity.Load(devcluster.CredentialsFile(d.dir, name)))(t)
-		conn, err := node.Dial(testContext(t), credentials, nil, d.nodes[0].Address(), protocol)
-		if err == nil {
-			defer conn.Close()
-			_, err = conn.Receive(nil)
-		}
-		return err
-	}
-	// A receiver is ready before its first report has put it on the roster.
-	succeeds(t, "", "expect", "--dir", d.dir, d.nodes[1].Name, d.nodes[2].Name)
-	for i, protocol := range []node.Protocol{"tidewater-gossip/1", "tidewater-fleet/2"} {
-		depot := d.nodes[1+i]
-		kill(depot.PID)
-		succeeds(t, "", "retire", "--dir", d.dir, depot.Name) // so that the roster does not miss it
-		if err := dial(depot.Name, protocol); err == nil || !strings.Contains(err.Error(), "older version") {
-			t.Errorf("a dial for %s: %v", protocol, err)
-		}
-	}
-	if err := dial(devcluster.Client, "tidewater-gossip/1"); err == nil {
-		t.Error("a client was let in")
-	}
-	if o := check(); o.status == 0 || !strings.Contains(o.stdout, "get no commands: upgrade receiver-1, receiver-2\n") {
-		t.Errorf("got status %d and\n%s", o.status, o.stdout)
-	}
-	background(t, d.nodes[1].Argv[1:]...)
-	for ctx := testContext(t); !strings.Contains(check().stdout, "upgrade receiver-2\n"); time.Sleep(100 * time.Millisecond) {
-		if ctx.Err() != nil {
-			t.Fatal("an upgraded depot is still listed")
 		}
 	}
 }

@@ -123,9 +123,6 @@ func (c *issueCommand) issue(ctx context.Context, folder *admin.Folder, request 
 			fmt.Fprintf(os.Stderr, "The folder has no record of %s, so only the flags decide its rights. "+
 				"If %[1]s has an earlier file with more rights, run: tidewater revoke --keep-latest %[1]s\n", name)
 		}
-		if known && c.Renew && c.Role == identity.Client && request.Allow == nil && !folder.Has(name) {
-			fmt.Fprintf(os.Stderr, "%s keeps the rights on record. If v0.4.0 has changed them since, give --allow and --publish again.\n", name)
-		}
 		return !narrows
 	})
 	for _, name := range narrowed {

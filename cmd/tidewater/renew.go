@@ -54,7 +54,7 @@ func (c *renewCommand) Run(ctx context.Context) error {
 	if printOutcomes(outcomes, "took %d renewals"); !enough {
 		return errors.New("too few cores took the renewals for them to be safe; run this again")
 	}
-	return errors.Join(failure, client.CheckRenewalsAreKept(ctx, cluster.cores, renewals))
+	return failure
 }
 
 // sortOut tells of the names that were left out, and returns an error unless all of those were meant to be.

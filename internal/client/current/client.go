@@ -41,8 +41,6 @@ type Client struct {
 	Life context.Context
 	// Credentials check that a core has signed each answer. They may be nil if only cores are asked.
 	Credentials *identity.Credentials
-	// onlyCores says that HTTP connects to no other role, so that an answer is a core's word even if it is not signed.
-	onlyCores bool
 
 	mu sync.Mutex // guards the fields below
 	// preferred is asked first. It is the node that answered last.
@@ -74,13 +72,6 @@ func New(
 		c.Credentials = credentials
 	}
 	return c
-}
-
-// FormatLearner returns a function that has some cores tell credentials which format is in force, if they answer in time.
-func FormatLearner(life context.Context, credentials *identity.Credentials, network transport.Network, cores func() []string) func(context.Context) {
-	c := New(life, credentials, network, cores, identity.Core)
-	c.Credentials, c.onlyCores = credentials, true
-	return func(ctx context.Context) { c.read(ctx) }
 }
 
 // Prefer has a node asked first, until another is quicker than it.
@@ -199,9 +190,6 @@ func (c *Client) ask(ctx context.Context, node string, challenge []byte) answer 
 		return answer{err: fmt.Errorf("%s: %w", node, err)}
 	}
 	r := response.Msg
-	if c.onlyCores && len(r.GetSignature()) == 0 { // only a core of v0.4.0 ignores a challenge
-		c.Credentials.NoteFormat(stream.Format5, r.GetEpoch())
-	}
 	if c.Credentials != nil {
 		if r, err = believe(c.Credentials, r, challenge); err != nil {
 			return answer{err: fmt.Errorf("%s: %w", node, err)}

@@ -12,26 +12,27 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 const maxChallengeBytes = 64
 
-var errUnsigned = errors.New("no core has signed its read index for this call")
+var (
+	errUnsigned      = errors.New("no core has signed its read index for this call")
+	errEarlierFormat = errors.New("the cluster is not yet in format 6; run tidewater finalize with v0.5.0")
+)
 
 // sign adds a core's word to its response.
 func sign(core *identity.Credentials, r *v1.ReadIndexResponse, challenge []byte) (err error) {
-	if r.Signed, err = proto.Marshal(&v1.SignedIndex{Challenge: challenge, Answer: r, Always: core.DemandsEvidence()}); err == nil {
-		r.Signature, err = core.GiveWord(r.GetSigned())
+	r.Signed, err = proto.Marshal(&v1.SignedIndex{Challenge: challenge, Answer: r, Always: true})
+	if err != nil {
+		return err
 	}
+	r.Signature, err = core.GiveWord(r.GetSigned())
 	return err
 }
 
 // believe returns what counts of a response to a challenge.
 func believe(own *identity.Credentials, r *v1.ReadIndexResponse, challenge []byte) (*v1.ReadIndexResponse, error) {
-	if len(r.GetSignature()) == 0 && !own.DemandsEvidence() {
-		return r, nil
-	}
 	var signed v1.SignedIndex
 	if proto.Unmarshal(r.GetSigned(), &signed) != nil || !bytes.Equal(signed.GetChallenge(), challenge) {
 		return nil, errUnsigned
@@ -39,10 +40,8 @@ func believe(own *identity.Credentials, r *v1.ReadIndexResponse, challenge []byt
 	if err := own.CheckWord(r.GetSigned(), r.GetSignature()); err != nil {
 		return nil, fmt.Errorf("%w: %s", errUnsigned, err.Error()) // which is not about the node's own credentials
 	}
-	format := stream.Format5
-	if signed.GetAlways() {
-		format = stream.Format6
+	if !signed.GetAlways() { // In format 5 a read index can pass commands that a rollback has undone.
+		return nil, errEarlierFormat
 	}
-	own.NoteFormat(format, signed.GetAnswer().GetNextEpoch())
 	return signed.GetAnswer(), nil
 }

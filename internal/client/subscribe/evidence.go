@@ -1,8 +1,6 @@
 package subscribe
 
 // A receiver is not trusted, so its verdict counts only as far as a tick that a core has signed bears it out.
-// One of v0.4.0 shows none. Its word is taken only by a reader that has not heard of format 6, which ends that release,
-// or has since heard from a core that a restore has gone back to before it.
 
 import (
 	"context"
@@ -13,13 +11,11 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-var errUnproved = errors.New("it refuses the position, and shows no word of a core for that; " +
-	"if the cluster has gone back to v0.4.0, let this reader reach a core, or restart it")
+var errUnproved = errors.New("it refuses the position, and shows no word of a core for that")
 
 // IsVerdict reports whether an error says that commands are trimmed, lost or undone.
 func IsVerdict(err error) bool { return isGone(err) || isA[*EpochError](err) }
@@ -46,23 +42,21 @@ func (r *Remote) evidenceIn(err error) stream.Tick {
 	if in.Close() != nil || r.Credentials.AddWarrant(evidence.GetWarrant()) != nil || r.Credentials.CheckSigned(tick.Signer, tick.Verify) != nil {
 		return stream.Tick{}
 	}
-	r.Credentials.NoteFormat(tick.Format, max(tick.Epoch.Number, tick.Branch.Number))
 	return tick
 }
 
 // borneOut returns what stands of claim, the FinalError of a receiver's err. It returns nil if nothing does.
 func (c *remoteCursor) borneOut(ctx context.Context, at Position, claim, err error) error {
-	tick := c.evidenceIn(err)
-	if stream.IsChunk(at.Index) || !c.Credentials.DemandsEvidence() { // Without a chunk, a reader only chooses again.
+	if stream.IsChunk(at.Index) { // Without a chunk, a reader only chooses again.
 		return claim
 	}
+	tick := c.evidenceIn(err)
 	epoch := max(tick.Epoch.Number, tick.Branch.Number)
 	trimmed, isTrim := errors.AsType[*TrimmedError](claim)
 	switch {
 	case errors.Is(claim, ErrBadProof):
 		c.noteObjector()
-	case epoch == 0:
-		c.formatInDoubt.Raise()
+	case epoch == 0: // No core has signed the tick.
 	case isA[*EpochError](claim):
 		return c.undoneBy(ctx, tick, at)
 	case epoch < at.Epoch:
@@ -72,21 +66,6 @@ func (c *remoteCursor) borneOut(ctx context.Context, at Position, claim, err err
 		return &LostError{Index: at.Index, Next: tick.Lost.Next}
 	}
 	return nil
-}
-
-// checkFormat runs by itself, so that cores out of reach keep no reader from its next node.
-func (r *Remote) checkFormat() {
-	for {
-		select {
-		case <-r.formatInDoubt:
-			ctx, cancel := context.WithTimeout(r.Life, stream.Promise)
-			r.LearnFormat(ctx)
-			cancel()
-			_ = wake.After(r.Life, stream.Promise/2) // the select looks at Life
-		case <-r.Life.Done():
-			return
-		}
-	}
 }
 
 func (c *remoteCursor) noteObjector() {

@@ -45,7 +45,8 @@ func (h *hearsay) weigh(index uint64, err, final error, served bool, nodes int) 
 		*h = hearsay{}
 		return nil
 	case final == nil:
-		h.unsure = h.unsure || !errors.Is(err, syscall.ECONNREFUSED) && !AboutCredentials(err)
+		refuses := errors.Is(err, syscall.ECONNREFUSED) || AboutCredentials(err) || errors.Is(err, errUnproved)
+		h.unsure = h.unsure || !refuses
 	case h.safest == nil:
 		h.safest, h.since, h.agreed = final, time.Now(), 1
 	default:

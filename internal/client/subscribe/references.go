@@ -37,15 +37,6 @@ func (r *references) learn(addresses []string, teller string) {
 	r.latest, r.teller = urls, teller
 }
 
-// References returns the addresses of the cores that were given or named as such.
-func (r *Remote) References() []string {
-	r.references.mu.Lock()
-	defer r.references.mu.Unlock()
-	urls := slices.Concat(r.references.first, r.references.latest)
-	slices.Sort(urls)
-	return addressesOf(slices.Compact(urls))
-}
-
 // consult asks one after another, until a core other than the node itself has answered. It
 // begins with the one that did so last, so that a reader keeps one connection to the cores.
 func (r *references) consult(ask func(url string) (by identity.Peer, answered bool)) {

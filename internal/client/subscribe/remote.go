@@ -16,7 +16,6 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/stream"
@@ -46,8 +45,6 @@ type Remote struct {
 	Life context.Context
 	// PresentEpoch asks the cores for the epoch that they are in. It may be nil.
 	PresentEpoch func(context.Context) (uint64, error)
-	// LearnFormat has the cores at References tell Credentials which format is in force. It may be nil.
-	LearnFormat func(context.Context)
 
 	asked atomic.Uint32 // counts the calls of NewestSnapshot
 	// serving is a call that works just now, or nil.
@@ -56,8 +53,6 @@ type Remote struct {
 	polling    sync.Once
 	informed   chan struct{} // closed after the first poll
 	references references
-	// formatInDoubt is raised when a receiver answers as one of v0.4.0 would.
-	formatInDoubt wake.Signal
 
 	mu sync.Mutex // guards known
 	// known is nil, or URLs followed by the cores that were learned. It is replaced, never changed.
@@ -244,11 +239,7 @@ func (c *remoteCursor) takeOutline(at Position) (*stream.Signed, error) {
 }
 
 func (r *Remote) verify(block *stream.Signed) error {
-	err := r.Credentials.CheckSigned(block.Signer, block.Verify)
-	if err == nil && !stream.IsChunk(block.Number) {
-		r.Credentials.NoteFormat(block.Format, block.EpochNumber())
-	}
-	return err
+	return r.Credentials.CheckSigned(block.Signer, block.Verify)
 }
 
 // advance returns an error unless a block is the next one.

@@ -12,11 +12,8 @@ import (
 // AwaitRevocations waits until the nodes have had their first chance to tell which of them is revoked.
 func (r *Remote) AwaitRevocations(ctx context.Context) error {
 	r.polling.Do(func() {
-		r.informed, r.formatInDoubt = make(chan struct{}), wake.New()
+		r.informed = make(chan struct{})
 		go r.pollRevocations()
-		if r.LearnFormat != nil {
-			go r.checkFormat()
-		}
 	})
 	select {
 	case <-r.informed:

@@ -46,6 +46,8 @@ func TestACutOffStandbysLastEmptyBlockHidesNoTrim(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		tick := stream.SignTick(core.StreamSigner(), stream.Tick{Epoch: idle.Epoch, Trim: stream.Trim{Oldest: 9}})
+		evidence := func(error) stream.Tick { return tick }
 		remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, network, identity.Receiver), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
 		for name, source := range map[string]oneAnswer{"healthy": {err: &subscribe.TrimmedError{Oldest: 9}}, "standby": {block: idle}} {
 			l, credentials := &line{bitsPerSecond: 1e8, arrivals: make(chan net.Conn, 16)}, cluster.Credentials(identity.Receiver, name)
@@ -54,7 +56,7 @@ func TestACutOffStandbysLastEmptyBlockHidesNoTrim(t *testing.T) {
 				t.Fatal(err)
 			}
 			t.Cleanup(n.Close)
-			subscribe.Handler{Source: source, Stale: func() bool { return source.err == nil }, Progress: progress.NewBoard()}.Mount(n)
+			subscribe.Handler{Source: source, Stale: func() bool { return source.err == nil }, Evidence: evidence, Progress: progress.NewBoard()}.Mount(n)
 			n.Serve()
 			network[name+":1"], remote.URLs = l, append(remote.URLs, "https://"+name+":1")
 		}

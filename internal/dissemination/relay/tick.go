@@ -40,7 +40,6 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 func (r *Relay) takeTick(now time.Duration, t stream.Tick) {
 	r.tick = t
 	r.hear(now)
-	r.credentials().NoteFormat(t.Format, max(t.Epoch.Number, t.Branch.Number))
 	r.remindAskers(now)
 	r.reach(now, t.Last, t.NextIndex, t.Branch)
 	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, NextIndex: t.NextIndex, Data: t})

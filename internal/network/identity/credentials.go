@@ -47,8 +47,6 @@ type Credentials struct {
 	// history is the highest that was seen, by the word of historySigner.
 	history       record.History
 	historySigner Peer
-	// These are the latest epochs that are known to have had format 6, and an earlier one.
-	strictIn, laxIn uint64
 }
 
 // isPowerful reports whether the role can add to the log, or alter or delete it. Its key must be private.

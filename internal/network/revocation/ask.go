@@ -7,7 +7,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
@@ -24,8 +23,6 @@ const (
 	AskEvery = 5 * stream.Promise
 	// Patience is how long it waits for a second node's word, since only one may be in reach.
 	Patience = stream.Promise / 2
-	// evidenceHeader has an epoch in which format 6 is in force, which a hostile node would not tell either.
-	evidenceHeader = "Tidewater-Evidence"
 )
 
 // Asker keeps the revocations of credentials up to date. It is safe for concurrent use.
@@ -109,9 +106,6 @@ func (a *Asker) Ask(ctx context.Context, url string) (by identity.Peer, answered
 	peer, err := a.Credentials.PeerOf(response.TLS.PeerCertificates[0])
 	if err != nil || a.Credentials.CheckRevoked(peer) != nil {
 		return by, false
-	}
-	if epoch, err := strconv.ParseUint(response.Header.Get(evidenceHeader), 10, 64); err == nil {
-		a.Credentials.NoteFormat(stream.Format6, epoch)
 	}
 	return peer, true
 }

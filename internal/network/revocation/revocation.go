@@ -180,9 +180,7 @@ func (k *Keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	text := k.credentials.Revocations()
 	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(text)))
 	w.Header().Set("Content-Type", "application/x-pem-file")
-	if epoch := k.credentials.EvidenceEpoch(); epoch != 0 {
-		w.Header().Set(evidenceHeader, fmt.Sprint(epoch))
-	}
+	w.Header().Set("Tidewater-Evidence", "1") // Without it, a reader of v0.5.0 would believe unsigned answers.
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(text))
 }
 

@@ -15,11 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater/internal/base/bounded"
-	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // The reasons for which Renew leaves a name out on purpose.
@@ -189,42 +187,6 @@ func (c Client) SpreadRenewals(ctx context.Context, given []string, renewals []i
 	}
 	outcomes = append(outcomes, c.HandRenewals(ctx, found, renewals)...)
 	return outcomes, tookMost(outcomes, cmp.Or(report.Cores, len(given)))
-}
-
-// CheckRenewalsAreKept fails if a name has renewals for two machines while a core of v0.4.0 may run, which keeps only the later.
-func (c Client) CheckRenewalsAreKept(ctx context.Context, cores []string, renewals []identity.Certificate) error {
-	var twice string
-	seen := map[string]bool{}
-	for _, r := range renewals {
-		if seen[r.Name] {
-			twice = r.Name
-		}
-		seen[r.Name] = true
-	}
-	if twice == "" {
-		return nil
-	}
-	if who := c.whoMayKeepOneRenewal(ctx, cores); who != "" {
-		return fmt.Errorf("%s may still expire: it has an unused spare, and %s v0.4.0, which keeps only the spare's renewal. "+
-			"Start that spare, or finish the upgrade and run this again", twice, who)
-	}
-	return nil
-}
-
-// whoMayKeepOneRenewal returns "" if some cores answer, and all of those are upgraded. They then serve one that is down.
-func (c Client) whoMayKeepOneRenewal(ctx context.Context, cores []string) string {
-	for start := time.Now(); time.Since(start) < callTimeout && ctx.Err() == nil; _ = wake.After(ctx, listGrace) {
-		answering := slices.DeleteFunc(c.Survey(ctx, coresAt(cores), false).Nodes, func(n Node) bool { return n.Detail.NodeStatus == nil })
-		for _, n := range answering {
-			if n.Detail.GetAgreement() != nil && stream.FormatOf(n.Detail.GetReadsFormat()) < stream.Format6 {
-				return Plain(n.Name) + " runs"
-			}
-		}
-		if len(answering) > 0 {
-			return ""
-		}
-	}
-	return "no core tells its status, so all may run" // One that has expired takes renewals, and answers nothing else.
 }
 
 func coresAt(addresses []string) []Target {

@@ -37,7 +37,7 @@ func forEachUpgrade(t *testing.T, processors int, test func(*testing.T, upgrade)
 		older, newer func(testing.TB) string
 		format       stream.Format
 	}{
-		{"from the last release", processtest.LastRelease, processtest.Program, stream.Format5},
+		{"from the last release", processtest.LastRelease, processtest.Program, stream.Format6},
 		{"to the next", processtest.Program, processtest.TrialProgram, stream.Latest},
 	} {
 		t.Run(u.name, func(t *testing.T) {

@@ -93,7 +93,7 @@ func finalizeBesideOldPrograms(t *testing.T, u upgrade) {
 
 	c.succeeds(c.newer, "finalize", "--dir", c.Dir, "--yes")
 	c.succeeds(c.older, "submit", "--dir", c.Dir, "after")
-	c.restart(oldCore, c.older) // Its folder is still of format 5.
+	c.restart(oldCore, c.older) // Its folder is still of the earlier format.
 	for _, p := range []*process.Process{c.Processes[oldCore], c.Processes[oldReceiver], reader, writer} {
 		c.stopsAsTooOld(p)
 	}

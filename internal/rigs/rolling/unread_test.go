@@ -2,7 +2,6 @@ package rolling
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,11 +11,9 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
@@ -34,7 +31,7 @@ func (u untilWaiting) Write(line []byte) (int, error) {
 
 func TestAHalfUpgradedClusterOutlastsABlackoutAndABadSector(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
-	c := startCluster(t, upgrade{processtest.LastRelease(t), processtest.Program(t), uint32(stream.Format5)}, 3, 0)
+	c := startCluster(t, upgrade{processtest.LastRelease(t), processtest.Program(t), uint32(stream.Format6)}, 3, 0)
 	c.roll(c.newer, 0)
 	c.succeeds(c.newer, "submit", "--dir", c.Dir, "before")
 	for _, p := range c.Processes {
@@ -66,10 +63,7 @@ func TestAHalfUpgradedClusterOutlastsABlackoutAndABadSector(t *testing.T) {
 		Node:  node.Config{Credentials: credentials, Logger: slog.New(slog.NewTextHandler(untilWaiting{giveUp}, nil))},
 		Cores: c.Nodes.Addresses(identity.Core), DataDir: upgraded.DataDir, MarkDir: marks, FS: worn,
 	})
-	if !errors.Is(err, store.ErrUnread) {
-		c.must(err)
-		defer func() { c.must(started.Close()) }()
-		c.succeeds(c.newer, "submit", "--dir", c.Dir, "after")
-	}
-	knownbug.Always(t, "After a blackout, one bad sector halts a half-upgraded cluster", err)
+	c.must(err)
+	defer func() { c.must(started.Close()) }()
+	c.succeeds(c.newer, "submit", "--dir", c.Dir, "after")
 }

@@ -31,7 +31,7 @@ func (c *Core) awaitLog(ctx context.Context, disk vfs.FS) (whole bool, _ error) 
 		}
 		if logger := c.config.Node.Logger; !warned && logger != nil {
 			logger.Warn("waiting until the log can be read, or most cores run with whole logs; nothing was changed. "+
-				"Check this core's storage, and start the others. Upgrade any of v0.4.0, which cannot say that their logs are whole. "+
+				"Check this core's storage, and start the others. "+
 				"If most disks are damaged for good, restore from them", "error", err)
 		}
 		if ended := wake.After(ctx, stream.Promise/2); ended != nil {

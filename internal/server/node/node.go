@@ -67,7 +67,6 @@ type Node struct {
 	revocations *revocation.Keeper
 	renewals    *renewal.Keeper
 	operations  *operations.Service
-	outdated    outdated
 	wanted      Wanted
 	refusals    atomic.Uint64
 	// refusalLogged is when a refusal was last logged, in Unix seconds.
@@ -109,7 +108,6 @@ func New(cfg Config) (*Node, error) {
 		zone:     cmp.Or(cfg.Zone, self.Zone),
 		started:  time.Now(),
 		sessions: quota.NewConnections(limits),
-		outdated: outdated{dialedAt: map[string]time.Time{}},
 		handlers: map[Protocol]func(*transport.Conn){},
 	}
 	n.revocations = revocation.Open(cfg.Credentials, n.sessions, cfg.DataDir, n.log)

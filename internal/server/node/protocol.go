@@ -180,9 +180,6 @@ func (n *Node) protocols() []string {
 	for p := range n.handlers {
 		names = append(names, string(p))
 	}
-	for _, p := range outdatedProtocols {
-		names = append(names, string(p))
-	}
 	if n.Credentials().Self().Role != identity.Core {
 		// A client that takes this node for a core then gets to see its certificate, and says so.
 		names = append(names, string(Submit))
@@ -201,8 +198,7 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 	n.mu.Lock()
 	handler := n.handlers[p]
 	n.mu.Unlock()
-	old := slices.Contains(outdatedProtocols, p)
-	if handler == nil && !old {
+	if handler == nil {
 		refusal := n.enroll(s, nil)
 		if refusal == nil {
 			greeted()
@@ -216,13 +212,7 @@ func (n *Node) route(s *transport.Session, greeted func()) {
 	conn := n.frame(s)
 	defer conn.Close()
 	err := fmt.Errorf("%s may not speak %s", s.Peer, p)
-	if old && s.Peer.Role.IsNode() {
-		if err = n.Credentials().CheckRevoked(s.Peer); err == nil {
-			n.outdated.add(s.Peer.Name)
-			err = fmt.Errorf("%s runs an older version of tidewater; upgrade all nodes to one", s.Peer)
-		}
-	} else if !old && slices.Contains(p.callers(), s.Peer.Role) {
-		n.outdated.remove(s.Peer.Name)
+	if slices.Contains(p.callers(), s.Peer.Role) {
 		err = n.enroll(s, conn)
 	}
 	if err != nil {

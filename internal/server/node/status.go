@@ -48,7 +48,7 @@ func AddReadings(s *v1.NodeStatus, readings []estimate.Reading) {
 
 // Status describes the node as it is now.
 func (n *Node) Status() *v1.NodeStatus {
-	warnings := append(n.CredentialWarnings(n.Credentials()), n.outdated.warnings()...)
+	warnings := n.CredentialWarnings(n.Credentials())
 	warnings = append(warnings, n.renewals.Warnings()...)
 	self := n.Credentials().Self()
 	s := &v1.NodeStatus{

@@ -56,8 +56,8 @@ type program struct {
 
 var (
 	release, trial = &program{}, &program{tags: "trialformat"}
-	// lastRelease is v0.4.0.
-	lastRelease = &program{commit: "d2d31f6326d773bf37ff8beeff018e7985530459"}
+	// lastRelease is v0.5.0.
+	lastRelease = &program{commit: "cbfc904523920bea827af47639bff0f4d0aa2af7"}
 )
 
 func (p *program) build() (err error) {
