@@ -27,7 +27,7 @@ func TestDemoNeedsNothingAndLeavesNothing(t *testing.T) {
 	}
 	// A busy machine may make deliveries late, and only that.
 	late := strings.Count(o.stdout, "an owed command is delivered within 2 s")
-	if held := strings.Contains(o.stdout, "All five promises held"); strings.Count(o.stdout, "VIOLATION") != late || held != (late == 0) || o.status != late {
+	if held := strings.Contains(o.stdout, "No promise was broken"); strings.Count(o.stdout, "VIOLATION") != late || held != (late == 0) || o.status != late {
 		t.Errorf("status %d does not fit the verdict, or a promise was broken", o.status)
 	}
 	if left := must(os.ReadDir(folder))(t); len(left) > 0 {

@@ -64,7 +64,7 @@ func Summarize(out io.Writer, r *check.Result) {
 			s.Published, s.PublishS, s.Loaded, s.LoadS, s.LoadRatio, s.CoreCopies)
 	}
 	fmt.Fprintf(w, "cost\treceivers %.1f CPU-s/GB and at most %.0f MiB, cores at most %.0f MiB\n", r.CPUSPerGB, r.ReceiverRSSMiB.Max, r.CoreRSSMiB.Max)
-	fmt.Fprintf(w, "machine\t%.0f%% busy, %.1f%% stolen, and work waited for a processor %.0f%% of the time\n",
+	fmt.Fprintf(w, "%s\t%.0f%% busy, %.1f%% stolen, and work waited for a processor %.0f%% of the time\n", r.WorstMachine(),
 		100*r.HostCPUShare, 100*r.Detail.HostStolenShare, 100*r.Detail.HostCPUWaitShare)
 	waits("the cores' syncs", r.Detail.SyncMs)
 	if r.Detail.Hosts > 1 {
@@ -72,7 +72,7 @@ func Summarize(out io.Writer, r *check.Result) {
 		summarizeMachines(w, r.Detail.Machines)
 	}
 	if len(r.Detail.FirstLate) > 0 {
-		fmt.Fprintf(w, "late pairs\t%d, and %d more in the warm-up\n", r.LatePairs, r.WarmupLatePairs)
+		fmt.Fprintf(w, "late pairs\t%d of %d owed, and %d more in the warm-up\n", r.LatePairs, r.Detail.OwedPairs, r.WarmupLatePairs)
 		late := r.Detail.FirstLate[0]
 		fmt.Fprintf(w, "first late\t%s in %s, on machine %s, with a command committed at %.2f s that took %s\n",
 			late.Name, late.Region, strings.TrimSpace(fmt.Sprint(late.Place, " ", late.Host)), late.AtS, millis(late.WaitMs))
@@ -97,7 +97,7 @@ func Summarize(out io.Writer, r *check.Result) {
 	if r.Control {
 		fmt.Fprintln(out, "This was the control: fixed trees, with no agreement, no disk and no node that fails.")
 	} else if len(r.Violations) == 0 {
-		fmt.Fprintf(out, "All five promises held, over %d commands and %d timed deliveries.\n", r.Committed, r.Detail.OwedPairs)
+		fmt.Fprintln(out, r.Unbroken())
 	}
 }
 

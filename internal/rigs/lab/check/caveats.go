@@ -13,6 +13,14 @@ const (
 	slowSyncMs = 50
 )
 
+// WorstMachine names the machine that the figures of hosts are of.
+func (r *Result) WorstMachine() string {
+	if r.Detail.Hosts > 1 {
+		return "worst machine"
+	}
+	return "machine"
+}
+
 // Caveats says in which ways the timings measure the machine, and not the system.
 func (r *Result) Caveats() (all []string) {
 	add := func(holds bool, format string, figure float64) {
@@ -21,9 +29,9 @@ func (r *Result) Caveats() (all []string) {
 		}
 	}
 	d := &r.Detail
-	add(r.HostCPUShare > busyShare, "The machine was saturated: it was %.0f%% busy.", 100*r.HostCPUShare)
+	add(r.HostCPUShare > busyShare, "The "+r.WorstMachine()+" was saturated: it was %.0f%% busy.", 100*r.HostCPUShare)
 	add(d.HostStolenShare > stolenShare,
-		"The machine's hypervisor withheld %.1f%% of its processors' time.", 100*d.HostStolenShare)
+		"The "+r.WorstMachine()+"'s hypervisor withheld %.1f%% of its processors' time.", 100*d.HostStolenShare)
 	add(d.HostCPUWaitShare > waitShare, "Work waited for a processor %.0f%% of the time.", 100*d.HostCPUWaitShare)
 	add(d.SyncMs.Max > slowSyncMs,
 		"A core's sync took %.0f ms. Unless the scenario slows a disk, keep the logs in memory with --data.", d.SyncMs.Max)

@@ -48,10 +48,14 @@ func (c *checker) timeCommands() {
 func (c *checker) checkAnswer(cl *client, n int) {
 	cmd := cl.commands[n]
 	slack := inFlight + 2*c.records.doubt
+	outvoted := c.timeline.outvoted[cl.ID]
+	if outvoted.cover(cmd.due-slack, cmd.due+slack) {
+		c.result.Detail.MinorityCommands++
+	}
 	switch {
 	case cmd.outcome == Unknown:
 		c.found.add(ruleAnswered, cmd.due, "%s got no answer", cl.describe(n))
-	case cmd.outcome == Committed && c.timeline.outvoted[cl.ID].cover(cmd.due-slack, cmd.answered+slack):
+	case cmd.outcome == Committed && outvoted.cover(cmd.due-slack, cmd.answered+slack):
 		c.found.add(ruleMinority, cmd.answered, "%s was acknowledged at %s with index %d, while the client could reach only a minority",
 			cl.describe(n), seconds(cmd.answered), cmd.index)
 	}

@@ -102,7 +102,7 @@ func TestASharedDownlinkBelowTheStreamExcuses(t *testing.T) {
 
 func TestAMinorityMustNotCommit(t *testing.T) {
 	p := newPlay(t, "events: [{at: 5s, do: partition, who: {role: any, region: west}, for: 5s}]")
-	if r := p.breaks(ruleMinority); !strings.Contains(r.Violations[0].Evidence, "client-2") {
+	if r := p.breaks(ruleMinority); !strings.Contains(r.Violations[0].Evidence, "client-2") || !r.Promises()[3].Tried {
 		t.Errorf("got %+v", r.Violations)
 	}
 	// A client that can still reach the majority may use it.

@@ -95,6 +95,8 @@ type Verdict struct {
 type Detail struct {
 	TimedCommands uint64 `json:"timed_commands"`
 	OwedPairs     uint64 `json:"owed_pairs"`
+	// MinorityCommands were due while their client could reach only a minority.
+	MinorityCommands uint64 `json:"minority_commands"`
 	// SyncChecks counts the commands that were followed to the cores' disks.
 	SyncChecks  int     `json:"sync_checks"`
 	CheckerCPUS float64 `json:"checker_cpu_s"`

@@ -8,7 +8,6 @@ import (
 	"html/template"
 	"io"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -38,33 +37,6 @@ type view struct {
 	Tuned   []chart
 	Forests []forest
 	Lanes   int
-}
-
-// promises are in the order of their numbers.
-var promises = []string{
-	"An acknowledged command is on the disks of a majority of cores, and is never lost or reordered.",
-	"Every receiver delivers the same commands in the same order, with no gap and no duplicate.",
-	"A receiver that is connected to a majority delivers each within 2 s.",
-	"A minority commits nothing.",
-	"No tuning, however absurd, changes what is delivered.",
-}
-
-type promise struct {
-	Text   string
-	Broken bool
-}
-
-// Promises returns the verdict on each. The last is all the others, in a run that forces a tuning.
-func (v view) Promises() (all []promise) {
-	tuned := slices.ContainsFunc(v.Detail.Faults, func(f check.Fault) bool { return f.Do == scenario.Tune })
-	for i, text := range promises {
-		number := i + 1
-		breaks := func(found check.Violation) bool {
-			return found.Promise == number || (tuned && number == len(promises) && found.Promise != 0)
-		}
-		all = append(all, promise{text, slices.ContainsFunc(v.Violations, breaks)})
-	}
-	return all
 }
 
 // Write writes the report of a run of s.

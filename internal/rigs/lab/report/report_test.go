@@ -52,9 +52,10 @@ func TestTheReportTellsWhatWentWrongAndStandsAlone(t *testing.T) {
 }
 
 func TestTheReportListsEachPromiseAndExplainsItsTerms(t *testing.T) {
-	page := render(t, &check.Result{Violations: []check.Violation{{Promise: 4}}})
-	if !strings.Contains(page, "Broken.</b> A minority commits nothing.") || strings.Count(page, ">Held.<") != 4 {
-		t.Errorf("the fourth promise alone is broken, and the page is\n%s", page)
+	page := render(t, &check.Result{Committed: 1, Detail: check.Detail{OwedPairs: 1}, Violations: []check.Violation{{Promise: 4}}})
+	if !strings.Contains(page, "Broken.</b> A minority commits nothing.") || strings.Count(page, ">Held.<") != 3 ||
+		!strings.Contains(page, "Not tried.</b> No tuning") {
+		t.Errorf("the fourth promise alone is broken, the fifth was not tried, and the page is\n%s", page)
 	}
 	for _, term := range []string{"Due", "Floor", "Copies", "Commit gap"} {
 		if !strings.Contains(page, "<td>"+term+`<td class="text">`) {
@@ -63,8 +64,17 @@ func TestTheReportListsEachPromiseAndExplainsItsTerms(t *testing.T) {
 	}
 }
 
+func TestTheReportOfManyMachinesSaysWhoseFiguresItGives(t *testing.T) {
+	page := render(t, &check.Result{LatePairs: 7, Detail: check.Detail{Hosts: 2, HostStolenShare: 0.5, OwedPairs: 900}})
+	for _, want := range []string{"7 of 900 owed", "stolen, at the worst machine", "worst machine&#39;s hypervisor"} {
+		if !strings.Contains(page, want) {
+			t.Errorf("the page lacks %q", want)
+		}
+	}
+}
+
 func TestAnEmptyRunHasAReport(t *testing.T) {
-	if page := render(t, new(check.Result)); !strings.Contains(page, "All five promises held") || strings.Contains(page, "NaN") {
+	if page := render(t, new(check.Result)); strings.Contains(page, "Held.") || !strings.Contains(page, "did not try: 1, 2, 3, 4, 5.") || strings.Contains(page, "NaN") {
 		t.Error(page)
 	}
 }

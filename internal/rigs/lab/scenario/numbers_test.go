@@ -14,6 +14,9 @@ func TestNumbersAreDecimal(t *testing.T) {
 		Count int     `yaml:"count"`
 		Share float64 `yaml:"share"`
 	}
+	if _, err := Parse([]byte("load: {rate: [{at: 0s, per_s: 2.000}]}")); err == nil || !strings.Contains(err.Error(), "thousands or decimals") {
+		t.Errorf("a rate of 2.000 gives %v", err)
+	}
 	for text, want := range map[string]string{
 		"{count: 0100, share: 010}":   "{100 10}",
 		"{count: '089', share: 00.5}": "{89 0.5}",

@@ -203,6 +203,9 @@ var (
 	otherBase    = regexp.MustCompile(`(?i)^[-+]?0[box]`)
 )
 
+// neverThousands has the keys whose values are too small for a point to part thousands.
+var neverThousands = map[string]bool{"share": true, "skew": true, "loss_percent": true}
+
 func inspectScalar(n *yaml.Node, t reflect.Type, key string) error {
 	want := "a word"
 	switch {
@@ -226,11 +229,12 @@ func inspectScalar(n *yaml.Node, t reflect.Type, key string) error {
 	}
 	value := reflect.New(t)
 	valid := n.Decode(value.Interface()) == nil && (t.Kind() == reflect.String || !otherBase.MatchString(n.Value))
+	isNumber := t.Kind() != reflect.String && t != reflect.TypeFor[time.Duration]()
+	if err := decimal.CheckPoint(n.Value); err != nil && isNumber && !neverThousands[key] {
+		return fmt.Errorf("line %d: %s: %w", n.Line, key, err)
+	}
 	var number float64
 	if v := value.Elem(); v.CanInt() {
-		if err := decimal.CheckPoint(n.Value); err != nil && t != reflect.TypeFor[time.Duration]() {
-			return fmt.Errorf("line %d: %s: %w", n.Line, key, err)
-		}
 		number = float64(v.Int())
 		var exact float64
 		valid = valid && (n.Decode(&exact) != nil || exact == number) // The decoder would cut 2.5 to 2.
