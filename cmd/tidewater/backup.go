@@ -1,13 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
@@ -27,7 +25,7 @@ const backUpAnother = "back up a core that is ready or, to copy just what this f
 type backupCommand struct {
 	dataFlag
 	To          string    `help:"A new or empty folder for the copy." type:"path" required:"" placeholder:"DIR"`
-	Credentials string    `help:"Any credentials of the cluster. If the core is stopped, the other cores are asked whether they have gone on." type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
+	Credentials string    `help:"Any credentials of the cluster. A stopped core is not backed up while others serve." type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
 	Cores       addresses `help:"The cores' addresses, for the same." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
 	lossFlag
 }
@@ -95,40 +93,29 @@ func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 		return restore.Backup{}, fmt.Errorf("the core has not proved in %v that its log has all that was acknowledged: it is behind, cut off from a majority, its disk hangs, "+
 			"or it has deleted commands that a snapshot needs; "+
 			"back up another core or, if no majority is left, stop this one and back up what it has", proofPatience)
-	case !errors.Is(err, store.ErrStopped) && !errors.Is(err, store.ErrCannotAsk):
+	case !errors.Is(err, store.ErrStopped):
 		return restore.Backup{}, err
 	default:
-		cluster, ahead, refusal := c.furthestCore(ctx)
+		cluster, serving, refusal := c.servingCore(ctx)
 		if refusal != nil {
 			return restore.Backup{}, fmt.Errorf("the other cores cannot be asked whether they have gone on: %w; %s", refusal, backUpAnother)
 		}
-		if errors.Is(err, store.ErrCannotAsk) {
-			time.Sleep(stream.Promise) // A core that is in touch stores a command's block within that.
-		}
+		// No comparison of the two logs proves that this one lacks nothing: the same indexes may hold other commands.
 		return restore.Backup{Check: func(r store.Report) error {
-			own, theirs := max(r.Charter.Epoch.Number, r.Last.Branch.Number, r.End.Branch.Number), ahead.Detail.GetEpoch()
-			if r.Identity.Cluster == cluster && own < theirs {
-				return fmt.Errorf("this folder is of epoch %d, and %s has gone on in %d; %s", own, ahead.Name, theirs, backUpAnother)
-			}
-			proven := r.Last.NextIndex() - 1
-			if r.Identity.Cluster != cluster || proven >= ahead.LastIndex {
+			if serving == "" || r.Identity.Cluster != cluster {
 				return nil
 			}
-			if last := max(proven, r.End.NextIndex()-1); last < ahead.LastIndex {
-				return fmt.Errorf("this folder ends at index %d, and %s serves up to %d; %s", last, ahead.Name, ahead.LastIndex, backUpAnother)
-			}
-			return confirm(ctx, fmt.Sprintf("this folder has only accepted its commands after index %d, and %s, which serves up to %d, may have others there; %s",
-				proven, ahead.Name, ahead.LastIndex, backUpAnother), c.Yes)
+			return fmt.Errorf("this folder's core is stopped while %s serves, so it may lack what was acknowledged; %s", serving, backUpAnother)
 		}}, nil
 	}
 }
 
-// furthestCore returns the one with the latest epoch and the most commands among the cores that serve, if any answers.
+// servingCore returns the name of a core that serves, if any answers.
 // It fails if one refuses the credentials, as it does those of a core that was removed or replaced.
-func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furthest admin.Node, _ error) {
+func (c *backupCommand) servingCore(ctx context.Context) (cluster, serving string, _ error) {
 	credentials, err := identity.Load(c.Credentials)
 	if err != nil {
-		return "", furthest, nil //nolint:nilerr // credentials are optional
+		return "", "", nil //nolint:nilerr // credentials are optional
 	}
 	var targets []admin.Target
 	for _, address := range c.Cores {
@@ -136,12 +123,11 @@ func (c *backupCommand) furthestCore(ctx context.Context) (cluster string, furth
 	}
 	for _, n := range (admin.Client{Credentials: credentials}).Survey(ctx, targets, false).Nodes {
 		if n.Refuses {
-			return "", n, fmt.Errorf("%s: %s", admin.Plain(n.Name), admin.Plain(n.Error))
+			return "", "", fmt.Errorf("%s: %s", admin.Plain(n.Name), admin.Plain(n.Error))
 		}
-		further := cmp.Or(cmp.Compare(n.Detail.GetEpoch(), furthest.Detail.GetEpoch()), cmp.Compare(n.LastIndex, furthest.LastIndex))
-		if n.Detail.NodeStatus != nil && n.Detail.GetWaitingFor() == "" && further > 0 {
-			furthest = n
+		if n.Detail.NodeStatus != nil && n.Detail.GetWaitingFor() == "" {
+			serving = admin.Plain(n.Name)
 		}
 	}
-	return credentials.Cluster(), furthest, nil
+	return credentials.Cluster(), serving, nil
 }

@@ -24,7 +24,7 @@ func TestBackupThatLacksAcknowledgedCommandsFails(t *testing.T) {
 	kill(d.nodes[0].PID)
 	succeeds(t, "", "submit", "--dir", d.dir, "second")
 	configured := []string{"--credentials", devcluster.CredentialsFile(d.dir, d.nodes[0].Name), "--cores", strings.Join(d.nodes.Addresses(identity.Core), ",")}
-	fails(t, "this folder ends at index 1", "", backup(0, configured...)...)
+	fails(t, "is stopped while", "", backup(0, configured...)...)
 
 	kill(d.nodes[1].PID)
 	fails(t, "has not proved", "", backup(2)...)
@@ -53,7 +53,7 @@ func TestBackupOfACoreThatMissedARestoreFails(t *testing.T) {
 	s.restore(0, 1, 2)
 	s.submit("new")
 	s.positionAfter(3, "new")
-	fails(t, "this folder is of epoch", "", "backup", "--data-dir", old, "--to", t.TempDir(),
+	fails(t, "is stopped while", "", "backup", "--data-dir", old, "--to", t.TempDir(),
 		"--credentials", s.credentials(), "--cores", strings.Join(s.Nodes.Addresses(identity.Core), ","))
 }
 

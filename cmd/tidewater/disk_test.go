@@ -40,7 +40,7 @@ func TestOfflineCommands(t *testing.T) {
 	expect(store.ErrNotEmpty, "format", "--data-dir", data, "--credentials", core)
 	log, _, err := store.Open(store.Config{Dir: data, MarkDir: filepath.Join(t.TempDir(), "marks"), Identity: store.Identity{Cluster: ours.Core(0).Cluster(), Cores: 3}})
 	equal(t, "the error of opening", err, nil)
-	equal(t, "that of founding", errors.Join(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70}}), log.Close()), nil)
+	equal(t, "that of founding", errors.Join(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70}}), log.NoteReach(), log.Close()), nil)
 	expect(nil, "backup", "--data-dir", data, "--to", backup)
 	expect(store.ErrIdentity, "restore", "--from", backup, "--data-dir", restored, "--credentials", stranger)
 	expect(nil, "restore", "--from", backup, "--data-dir", restored, "--credentials", core, "--epoch", "2")
@@ -70,7 +70,8 @@ func TestBackupSaysHowOldItsEndIs(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	dir := copyOfRelease(t, "format-2")
 	data := filepath.Join(dir, "data")
-	report := succeeds(t, "", "backup", "--data-dir", data, "--to", t.TempDir())
+	fails(t, "nothing proves where", "", "backup", "--data-dir", data, "--to", t.TempDir())
+	report := succeeds(t, "", "backup", "--data-dir", data, "--to", t.TempDir(), "--yes")
 	contains(t, "the report", report, "ends      at 2027-01-06T14:58:08Z, ")
 	contains(t, "the report", report, "the core is stopped")
 

@@ -22,12 +22,13 @@ type exportCommand struct {
 	From  *uint64  `help:"The first index to print. Default: 1, or the oldest in an archive." placeholder:"N"`
 	Key   []string `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
 	Epoch uint64   `help:"Read the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
+
+	Accepted bool `help:"Also print the last commands of a stopped core, or of its backup, that it had only accepted. They may never have been committed."`
 }
 
 // Help is the long text of the command.
 func (exportCommand) Help() string {
-	return "It needs no running core. A core stores a block up to two seconds after its commands were acknowledged, so " +
-		"after a crash the last may be missing."
+	return "It needs no running core. It prints only committed commands, and fails if a core had accepted later ones when it stopped."
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -56,7 +57,27 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		export = c.exportArchive
 	}
 	err := export(ctx, query, printBlock)
+	if undecided, ok := errors.AsType[*store.UndecidedError](err); ok {
+		err = c.exportAccepted(undecided, query, filter, printBlock)
+	}
 	return cmp.Or(out.Flush(), err)
+}
+
+// exportAccepted fails if the undecided end of a log has commands that were asked for, unless those are wanted too.
+func (c *exportCommand) exportAccepted(end *store.UndecidedError, q archive.Query, filter commands.Filter,
+	visit func(stream.Epoch, stream.Block) error) error {
+	for _, block := range end.Blocks {
+		if !q.Selects(block.Header) || len(filter.Of(end.Epoch, block)) == 0 {
+			continue
+		}
+		if !c.Accepted {
+			return fmt.Errorf("%w; read them from a running core with \"tidewater tail\", or print them with --accepted", end)
+		}
+		if err := visit(end.Epoch, block); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *exportCommand) exportFolder(ctx context.Context, q archive.Query, visit func(stream.Epoch, stream.Block) error,
@@ -101,7 +122,7 @@ func (c *exportCommand) exportArchive(ctx context.Context, q archive.Query,
 	if q.From == 0 && q.Since == 0 && h.Oldest.NextIndex > 1 {
 		fmt.Fprintf(os.Stderr, "tidewater: the archive begins at index %d\n", h.Oldest.NextIndex)
 	}
-	for block, err := range h.Read(ctx, q) {
+	for block, err := range restore.ReadCommitted(ctx, objects, h, q) {
 		if err == nil {
 			err = visit(h.Charter.Epoch, block)
 		}
@@ -111,9 +132,6 @@ func (c *exportCommand) exportArchive(ctx context.Context, q archive.Query,
 	}
 	if max(q.Since, q.Until) > h.End.Time {
 		fmt.Fprintf(os.Stderr, "tidewater: the archive ends at %s\n", h.End.Time.UTC().Format(subscribe.TimeLayout))
-	}
-	if len(h.Authority) == 0 && (q.Until == 0 || q.Until > h.End.Time) {
-		return restore.CheckBackupEnd(ctx, objects, h)
 	}
 	return nil
 }

@@ -304,7 +304,7 @@ func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {
 	defer release()
 	own, operator := devcluster.CredentialsFile(dir, "core-1"), devcluster.CredentialsFile(dir, "operator")
 	// The folder is a backup as that release made them, too. Its last block ends at index 11, and 12 is only accepted.
-	succeeds(t, "", "restore", "--data-dir", filepath.Join(dir, "restored"), "--credentials", own, "--from", filepath.Join(dir, "data"), "--epoch", "2")
+	succeeds(t, "", "restore", "--data-dir", filepath.Join(dir, "restored"), "--credentials", own, "--from", filepath.Join(dir, "data"), "--epoch", "2", "--yes")
 	succeeds(t, "", "format", "--data-dir", filepath.Join(dir, "formatted"), "--credentials", own)
 	for folder, want := range map[string][2]string{
 		"data":      {"command 12", "new"},

@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/archive"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
@@ -35,7 +35,6 @@ func acceptAlone(t *testing.T, dir, data string) {
 }
 
 func TestAStoppedCoresBackupPassesNoOverruledCommandForACommittedOne(t *testing.T) {
-	const issue = "A stopped core's backup can have commands that were never committed"
 	s := newSite(t) // Its backup has proved that the first core has all commands.
 	n := s.Nodes[0]
 	s.kill(0)
@@ -44,14 +43,25 @@ func TestAStoppedCoresBackupPassesNoOverruledCommandForACommittedOne(t *testing.
 
 	checked := []string{"backup", "--data-dir", n.DataDir, "--to", t.TempDir(), "--credentials", devcluster.CredentialsFile(s.Dir, n.Name),
 		"--cores", strings.Join(s.Nodes.Addresses(identity.Core), ",")}
-	fails(t, "has only accepted its commands after index 2", "", checked...)
-	succeeds(t, "", append(checked, "--yes")...)
+	fails(t, "is stopped while", "", append(checked, "--yes")...)
 
-	var printed error
 	backup := t.TempDir()
 	succeeds(t, "", "backup", "--data-dir", n.DataDir, "--to", backup)
-	if out := finish(t, program(t, "export", "--data-dir", backup), ""); out.stderr == "" && strings.Count(out.stdout, "\n") > 2 {
-		printed = errors.New("export prints a command that was never committed, and says nothing")
+	for _, folder := range []string{n.DataDir, backup} {
+		out := finish(t, program(t, "export", "--data-dir", folder), "")
+		if strings.Count(out.stdout, "\n") != 2 || !strings.Contains(out.stderr, "3 to 3 were only accepted") {
+			t.Errorf("export of %s prints %+v", folder, out)
+		}
+		equal(t, "the lines with --accepted", strings.Count(succeeds(t, "", "export", "--data-dir", folder, "--accepted"), "\n"), 3)
+		succeeds(t, "", "export", "--data-dir", folder, "--key", "of none")
 	}
-	knownbug.Always(t, issue, printed)
+	objects := must(archive.Open(archive.Config{Location: backup}))(t)
+	var read int
+	var end error
+	for _, end = range objects.Read(t.Context(), archive.Query{}) {
+		read++
+	}
+	if read != 3 || end == nil {
+		t.Errorf("a Go reader gets %d results, and ends with %v", read, end)
+	}
 }

@@ -71,7 +71,7 @@ func TestABackupHoldsRevocationsThatTheLogLacks(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	dir := copyOfRelease(t, "format-2")
 	backup, restored := filepath.Join(dir, "later"), filepath.Join(dir, "restored")
-	succeeds(t, "", "backup", "--data-dir", filepath.Join(dir, "data"), "--to", backup)
+	succeeds(t, "", "backup", "--data-dir", filepath.Join(dir, "data"), "--to", backup, "--yes")
 	succeeds(t, "", "restore", "--data-dir", restored, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", backup)
 	_, as, stop := serveReleased(t, dir, restored)
 	defer stop()

@@ -84,15 +84,6 @@ func IsBackup(ctx context.Context, objects archive.Store) bool {
 	return err == nil && len(h.Authority) == 0
 }
 
-// CheckBackupEnd fails unless the history in a backup goes as far as the log did.
-func CheckBackupEnd(ctx context.Context, objects archive.Store, h *archive.History) error {
-	s, err := OpenArchive(ctx, objects, h)
-	if err != nil {
-		return err
-	}
-	return store.Report{Lost: s.lostEnd(h)}.Err()
-}
-
 func (s *Source) lostEnd(h *archive.History) error {
 	if s.Report.Lost == nil && h.End.Block < s.span().Last.Number {
 		return errShort

@@ -47,10 +47,19 @@ func (u Until) String() string {
 type ending struct {
 	last  stream.Header
 	facts facts.State
-	// shortened is that block, if it has fewer commands than in the sources.
+	// shortened is that block, cut after the command at which the log is to end.
 	shortened stream.Block
 	// stoppedBy is the hole after it, if that is why the log ends there.
 	stoppedBy *hole
+}
+
+// within returns the line as far as the ending. A checkpoint after a block that was cut has what was cut off.
+func (e ending) within(l line) line {
+	l = l.upTo(endOf(e.last))
+	if e.shortened.Number != 0 {
+		l.checkpoints = slices.DeleteFunc(l.checkpoints, func(c checkpoint) bool { return c.Block == e.shortened.Number })
+	}
+	return l
 }
 
 // findEnding goes on from the last good checkpoint before the end.
@@ -73,7 +82,8 @@ func (l line) findEnding(ctx context.Context, until Until, limits sequencer.Limi
 		return e, fmt.Errorf("the log has nothing from before %v", until)
 	}
 	state := record.State{Checkpoint: from.Header, Table: from.Table, Last: e.last}
-	if until.Index != 0 && e.last.NextIndex() > until.Index+1 {
+	// A block that ends with that command is cut too, since a motion may follow it there.
+	if until.Index != 0 {
 		e.shortened, err = l.shorten(ctx, state, until.Index, cmp.Or(limits, sequencer.DefaultLimits))
 		if err != nil {
 			return e, err

@@ -31,7 +31,6 @@ func TestADiskWithoutItsLastSegmentTakesConsentEvenAfterAStart(t *testing.T) {
 			t.Fatalf("verify finds %+v, %v", report, err)
 		}
 		r.start()
-		r.must(r.log.NoteReach())
 	}
 }
 

@@ -130,7 +130,7 @@ func (j *job) copyAside(ctx context.Context) error {
 
 // copyLog begins at the last checkpoint before the trim point, since an archive may hold far more than a core can.
 func (j *job) copyLog(ctx context.Context) error {
-	log := j.upTo(endOf(j.last))
+	log := j.within(j.line)
 	oldest := earlier(j.shared(), j.oldest)
 	for _, c := range slices.Backward(log.checkpoints) {
 		trimmed := c.Block <= oldest.Block || (c.NextIndex <= j.facts.DeletedBefore() && c.Block <= j.shared().Block)

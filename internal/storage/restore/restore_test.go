@@ -86,6 +86,7 @@ func TestALogWithOnlyAcceptsIsRestored(t *testing.T) {
 	r := newRig(t)
 	empty, _ := r.open("/empty")
 	r.must(empty.SetCharter(r.log.Charter()))
+	r.must(empty.NoteReach())
 	r.log = empty
 	r.must(r.seq.Rebase(stream.Header{}, nil))
 	r.decide(sequencer.EncodeBatch([]sequencer.Submitted{opening("outbox")}, 0), false)

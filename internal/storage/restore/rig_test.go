@@ -71,6 +71,7 @@ func (r *rig) open(dir string) (*store.Log, record.State) {
 
 func (r *rig) start() {
 	log, state := r.open("/data")
+	r.must(log.NoteReach())
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, state, log.ReadBlock)
 	r.must(err)
 	r.log, r.seq, r.blocks = log, seq, r.blocks[:log.Last().Number+1]

@@ -51,10 +51,10 @@ func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing
 		}
 		r.fs.Kill()
 		r.exportsUpTo("/data", had.First, had.Next)
-		_, err := restoretest.Backup(r.fs, "/data", "/backup")
+		_, err := restoretest.BackupIf(r.fs, "/data", "/backup", restoretest.UnlessDamaged)
 		r.must(err)
 		r.exportsUpTo("/backup", had.First, had.Next)
-		_, err = restoretest.Restore(r.fs, "/backup", "/restored", identity)
+		_, err = restoretest.RestoreIf(r.fs, "/backup", "/restored", identity, restoretest.UnlessDamaged)
 		r.must(err)
 		r.exportsUpTo("/restored", had.First, had.Next)
 

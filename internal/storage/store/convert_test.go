@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -131,10 +132,14 @@ func TestAReleasedFolderIsConvertedWholeWhereverThePowerFails(t *testing.T) {
 		before, err := store.Verify(r.fs, "/data")
 		r.must(err)
 		blocks := func() (all []stream.Block) {
-			r.must(store.Export(r.fs, "/data", before.Oldest.FirstIndex, func(_ stream.Epoch, b stream.Block) error {
+			err := store.Export(r.fs, "/data", before.Oldest.FirstIndex, func(_ stream.Epoch, b stream.Block) error {
 				all = append(all, b)
 				return nil
-			}))
+			})
+			if end, undecided := errors.AsType[*store.UndecidedError](err); undecided {
+				return append(all, end.Blocks...)
+			}
+			r.must(err)
 			return all
 		}
 		r.config.Identity = before.Identity

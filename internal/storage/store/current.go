@@ -21,12 +21,8 @@ const (
 	lookEvery   = stream.Promise / 100
 )
 
-var (
-	// ErrStopped is AwaitCurrent's error for a folder from which no core runs.
-	ErrStopped = errors.New("no core runs from it")
-	// ErrCannotAsk is its error for a core of a version that gives no answer.
-	ErrCannotAsk = errors.New("its core is of an earlier version")
-)
+// ErrStopped is AwaitCurrent's error for a folder from which no core runs.
+var ErrStopped = errors.New("no core runs from it")
 
 // AskedIfCurrent reports whether somebody waits in AwaitCurrent.
 func (l *Log) AskedIfCurrent() (bool, error) {
@@ -58,17 +54,13 @@ func (l *Log) AnswerCurrent() error {
 // was acknowledged before the call. It writes nothing.
 func AwaitCurrent(ctx context.Context, fs vfs.FS, dir string) (block uint64, err error) {
 	f := folder{fs: fs, dir: dir}
-	m, err := f.readMeta()
-	if err != nil {
+	if _, err := f.readMeta(); err != nil {
 		return 0, f.explain(err)
 	}
 	if lock, err := f.hold(); err == nil {
 		return 0, errors.Join(ErrStopped, lock.Close())
 	} else if !errors.Is(err, ErrInUse) {
 		return 0, f.explain(err)
-	}
-	if m.version < 3 {
-		return 0, ErrCannotAsk
 	}
 	var lock io.Closer
 	defer func() {

@@ -2,15 +2,38 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// UndecidedError ends the committed commands of a stopped core's log, or of a backup of it, if accepted ones follow.
+// That core had not learned whether those were committed.
+type UndecidedError struct {
+	// Blocks are what the accepts make. They have at least one command.
+	Blocks []stream.Block
+	Epoch  stream.Epoch
+}
+
+// Undecided returns an *UndecidedError if blocks that were made of accepts have any command.
+func Undecided(epoch stream.Epoch, blocks []stream.Block) error {
+	if !slices.ContainsFunc(blocks, func(b stream.Block) bool { return b.Count > 0 }) {
+		return nil
+	}
+	return &UndecidedError{blocks, epoch}
+}
+
+func (e *UndecidedError) Error() string {
+	return fmt.Sprintf("the commands %d to %d were only accepted when this log's core stopped, so it cannot tell whether they were committed",
+		e.Blocks[0].FirstIndex, e.Blocks[len(e.Blocks)-1].NextIndex()-1)
+}
+
 // Export visits the blocks of a log that is not in use, from the one with an index to the last.
 // That includes a log that was set aside, after which it fails at the gap.
-// It changes nothing. If the log's end is lost, it says so after the blocks before that.
+// It changes nothing. If the log's end is lost or undecided, it says so after the blocks before that.
 func Export(fs vfs.FS, dir string, from uint64, visit func(stream.Epoch, stream.Block) error) error {
 	l, err := lockLog(fs, dir, false)
 	if err != nil {
@@ -38,7 +61,7 @@ func (l *Log) export(from uint64, visit func(stream.Epoch, stream.Block) error) 
 		aside := newLog(asideFS{l.fs, a}, l.dir)
 		err := aside.export(from, visit)
 		aside.readers.close()
-		if err != nil {
+		if _, undecided := errors.AsType[*UndecidedError](err); err != nil && !undecided { // The gap follows.
 			return err
 		}
 		from = a.Next
@@ -46,11 +69,13 @@ func (l *Log) export(from uint64, visit func(stream.Epoch, stream.Block) error) 
 	if _, err = l.load(); err != nil {
 		return err
 	}
-	lost := Report{Lost: l.lostEnd()}.Err()
-	if next := l.last.NextIndex(); from > next {
-		return cmp.Or(lost, fmt.Errorf("index %d is beyond the log, whose last is %d", from, next-1))
-	} else if from == next {
-		return lost
+	end := Report{Lost: l.lostEnd()}.Err()
+	if next := l.reach().NextIndex(); from > next {
+		return cmp.Or(end, fmt.Errorf("index %d is beyond the log, whose last is %d", from, next-1))
+	}
+	end = cmp.Or(end, Undecided(l.meta.epoch(), l.ending.unfinished))
+	if from >= l.last.NextIndex() {
+		return end
 	}
 	number, err := l.FindBlock(from)
 	for ; err == nil && number <= l.last.Number; number++ {
@@ -59,5 +84,5 @@ func (l *Log) export(from uint64, visit func(stream.Epoch, stream.Block) error) 
 			err = visit(l.meta.epoch(), block)
 		}
 	}
-	return cmp.Or(err, lost)
+	return cmp.Or(err, end)
 }

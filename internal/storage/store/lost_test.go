@@ -51,7 +51,7 @@ func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
 		}
 		r.checkIntact()
 		r.must(r.log.SetCharter(epoch70))
-		_, err = restoretest.Backup(r.fs, "/refilled", "/second")
+		_, err = restoretest.BackupIf(r.fs, "/refilled", "/second", restoretest.UnlessDamaged)
 		r.must(err)
 	})
 }

@@ -103,6 +103,7 @@ func (r *rig) open() record.State {
 	log, state, err := store.Load(r.config)
 	r.must(err)
 	r.must(log.Begin())
+	r.must(log.NoteReach())
 	r.log, r.model, r.possible = log, modelOf(state), []model{modelOf(state)}
 	return state
 }

@@ -11,12 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
-	"io/fs"
 	"sync"
 
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // reachedName holds: log id 8 | the last index 8 | position 24 | boot 8 | doubted 1 | checksum 4.
@@ -24,6 +23,8 @@ const reachedName = "reached"
 
 var (
 	errShort    = errors.New("the log ends before its core's last write: a segment is missing or cut short, or was copied too early")
+	errUnnoted  = errors.New("the file " + reachedName + " is missing or cannot be read, so nothing proves where its core's log ended")
+	errOutgrown = errors.New("the log has grown since the file " + reachedName + " was written, so nothing proves where it ended")
 	errUnproven = errors.New("its core has crashed, and has not recovered since, so nothing proves that the disk has kept its last second")
 )
 
@@ -35,8 +36,6 @@ type reachNote struct {
 	// boot is a hash of the boot id while the core runs, and 0 once it has stopped.
 	boot    uint64
 	doubted bool
-	// spoiled stands for a file that cannot be read.
-	spoiled bool
 }
 
 func (n reachNote) encode() []byte {
@@ -109,18 +108,22 @@ func (l *Log) loadReached() {
 }
 
 // doubtEnd says why a note does not prove that a log which was loaded has all that its core has stored.
-// Up to format 5 the core may have written none, and there are then only the checkpoints to go by.
+// A backup records its end by itself, and a draft has had no core.
 func (l *Log) doubtEnd(n reachNote) error {
-	owed := l.last.Format >= stream.Format6 && l.meta.epoch().Number > 0
-	switch end := l.w.synced; {
-	case n.spoiled || owed && n.logID != l.meta.logID:
-		return fmt.Errorf("the file %s is missing or cannot be read, so nothing proves where its core's log ended", reachedName)
-	case n.logID != l.meta.logID:
-		return l.shortOfCheckpoint()
-	case end.segment <= n.at.segment && !end.reaches(n.at):
+	end := l.w.synced
+	switch short := l.shortOfCheckpoint(); {
+	case l.meta.backup || l.meta.charter.Stage != record.Founded:
+		return short
+	case n.logID == l.meta.logID && end.segment <= n.at.segment && !end.reaches(n.at):
 		return errShort
+	case short != nil:
+		return short
+	case n.logID != l.meta.logID:
+		return errUnnoted
 	case n.doubted || n.boot != 0 && n.boot != l.boot():
 		return errUnproven
+	case n.boot == 0 && end.segment > n.at.segment:
+		return errOutgrown
 	default:
 		return nil
 	}
@@ -160,7 +163,7 @@ func (f folder) readReached() reachNote {
 		note.at, note.boot, note.doubted = readPosition(r), r.Fixed(), r.Bool()
 	}
 	if err != nil || r.Close() != nil {
-		return reachNote{spoiled: !errors.Is(err, fs.ErrNotExist)}
+		return reachNote{}
 	}
 	return note
 }

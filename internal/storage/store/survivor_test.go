@@ -190,10 +190,10 @@ func TestARestoreBringsBackTheAcknowledgedCommandsThatAreInNoBlock(t *testing.T)
 		}
 		r.fs.PowerCut()
 
-		made, err := restoretest.Backup(r.fs, "/data", "/backup")
+		made, err := restoretest.BackupIf(r.fs, "/data", "/backup", restoretest.UnlessDamaged)
 		r.must(err)
 		r.config.Dir = "/restored"
-		_, err = restoretest.Restore(r.fs, "/backup", r.config.Dir, identity)
+		_, err = restoretest.RestoreIf(r.fs, "/backup", r.config.Dir, identity, restoretest.UnlessDamaged)
 		r.must(err)
 		state, charter := r.open(), r.log.Charter()
 		if made.Last != stored || made.End != state.Last || state.Last.NextIndex() != a.acknowledged+1 {

@@ -2,13 +2,12 @@ package restore_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -16,7 +15,7 @@ import (
 )
 
 func TestARestoreToAnIndexUndoesAMotionInTheSameBlock(t *testing.T) {
-	kept := func(sameBlock bool) bool {
+	kept := func(sameBlock, checkpointed bool) bool {
 		r := newRig(t)
 		var proposer facts.Proposer
 		r.must(proposer.Propose(r.seq.Last().Number, facts.Finalize{Format: stream.Format6}, r.must))
@@ -26,6 +25,9 @@ func TestARestoreToAnIndexUndoesAMotionInTheSameBlock(t *testing.T) {
 		} else {
 			r.grow(1)
 			r.decide(motion, true)
+		}
+		if checkpointed {
+			r.checkpoint()
 		}
 		if r.seq.Docket().State.Format != stream.Format6 {
 			t.Fatal("the motion has not passed")
@@ -38,14 +40,13 @@ func TestARestoreToAnIndexUndoesAMotionInTheSameBlock(t *testing.T) {
 		r.must(err)
 		return docket.State.Format == stream.Format6
 	}
-	if kept(false) {
-		t.Error("the restore keeps a motion of the next block")
+	for _, sameBlock := range []bool{false, true} {
+		for _, checkpointed := range []bool{false, true} {
+			if kept(sameBlock, checkpointed) {
+				t.Errorf("the restore keeps a motion after its last command; in its block: %v, with a checkpoint: %v", sameBlock, checkpointed)
+			}
+		}
 	}
-	var failure error
-	if kept(true) {
-		failure = errors.New("the restore keeps a motion that came after its last command")
-	}
-	knownbug.Always(t, "`restore --until-index` can keep a change that came just after that command", failure)
 }
 
 func TestAnExportAfterAnOrderlyStopHasTheOpenBlockOrFails(t *testing.T) {
@@ -61,11 +62,34 @@ func TestAnExportAfterAnOrderlyStopHasTheOpenBlockOrFails(t *testing.T) {
 	if last < 3 {
 		t.Fatalf("the export ends at index %d: %v", last, err)
 	}
-	var failure error
-	if err == nil && last < 6 {
-		failure = fmt.Errorf("the export ends at index %d of 6 without an error", last)
+	if undecided, ok := errors.AsType[*store.UndecidedError](err); last != 3 || !ok || undecided.Blocks[0].NextIndex() != 7 {
+		t.Errorf("the export ends at index %d, of 3 that are decided and 3 that are accepted: %v", last, err)
 	}
-	knownbug.Always(t, "`export` of a stopped core can leave out its last commands", failure)
+}
+
+func TestABackupYieldsNoAcceptedCommandAsACommittedOne(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	r.accept(1)
+	r.backUp("/backup")
+	objects := restoretest.Objects{FS: r.fs, Dir: "/backup"}
+	h, err := archive.OpenHistory(t.Context(), objects, 0, nil)
+	r.must(err)
+	read := func(q archive.Query) (last uint64, _ error) {
+		for block, err := range restore.ReadCommitted(t.Context(), objects, h, q) {
+			if err != nil {
+				return last, err
+			}
+			last = block.NextIndex() - 1
+		}
+		return last, nil
+	}
+	if last, err := read(archive.Query{}); last != 3 || err == nil || !strings.Contains(err.Error(), "4 to 6 were only accepted") {
+		t.Errorf("a read of all ends at index %d: %v", last, err)
+	}
+	if last, err := read(archive.Query{Until: h.End.Time}); last != 3 || err != nil {
+		t.Errorf("a read of the time before the accepts ends at index %d: %v", last, err)
+	}
 }
 
 // loseLastSegmentOfLastRelease stops the core, and leaves a folder of v0.4.0 that was whole until it lost that file.
@@ -74,7 +98,6 @@ func (r *rig) loseLastSegmentOfLastRelease() {
 	for _, file := range r.files("/data", "reached") { // which v0.4.0 does not write
 		r.must(r.fs.Remove(file))
 	}
-	r.restores(1, r.seq.LastIndex(), whole, "/data")
 	r.must(r.fs.Remove(r.lastSegment()))
 }
 
@@ -102,9 +125,16 @@ func TestADiskOfTheLastReleaseWithoutASegmentAfterItsCheckpointTakesConsent(t *t
 	r.checkpoint()
 	r.grow(29)
 	r.loseLastSegmentOfLastRelease()
-	var failure error
-	if report, err := r.restore(whole, restore.Refuse, "/data"); err == nil {
-		failure = fmt.Errorf("the restore asks nothing, and goes on at index %d after 90 commands", report.Charter.Epoch.FirstIndex)
-	}
-	knownbug.Always(t, "A disk of v0.4.0 that has lost its last segment can pass for whole", failure)
+	r.refuses("nothing proves where", whole, "/data")
+}
+
+func TestADiskThatHasGrownSinceItsNoteTakesConsent(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	r.must(r.log.Close())
+	r.log, _ = r.open("/data") // as a release that writes no note
+	r.grow(29)
+	r.must(r.log.Close())
+	r.must(r.fs.Remove(r.lastSegment()))
+	r.refuses("has grown since", whole, "/data")
 }
