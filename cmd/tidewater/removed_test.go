@@ -72,7 +72,7 @@ func TestABackupHoldsRevocationsThatTheLogLacks(t *testing.T) {
 	dir := copyOfRelease(t, "format-2")
 	backup, restored := filepath.Join(dir, "later"), filepath.Join(dir, "restored")
 	succeeds(t, "", "backup", "--data-dir", filepath.Join(dir, "data"), "--to", backup, "--yes")
-	succeeds(t, "", "restore", "--data-dir", restored, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", backup)
+	succeeds(t, "", "restore", "--data-dir", restored, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", backup, "--yes")
 	_, as, stop := serveReleased(t, dir, restored)
 	defer stop()
 	fails(t, "is revoked", "", as("stolen", "submit", "never")...)

@@ -207,29 +207,20 @@ var (
 var neverThousands = map[string]bool{"share": true, "skew": true, "loss_percent": true}
 
 func inspectScalar(n *yaml.Node, t reflect.Type, key string) error {
-	want := "a word"
-	switch {
-	case t == reflect.TypeFor[time.Duration]():
-		want = "a time with its unit, such as 800ms or 10s"
+	if t == reflect.TypeFor[time.Duration]() {
 		if d, err := time.ParseDuration(n.Value); err == nil && d == 0 && key == "for" {
 			n.SetString("1ns") // It is undone at once, whereas an Event's 0 is never.
 		} else if n.Value == "0" {
 			n.SetString("0s")
 		}
-	case t.Kind() == reflect.Bool:
-		want = "true or false"
-	case t.Kind() == reflect.Float64:
-		want = "a number"
-	case t.Kind() != reflect.String:
-		want = "a whole number"
 	}
-	if n.Kind == yaml.ScalarNode && t.Kind() != reflect.String && t != reflect.TypeFor[time.Duration]() {
+	isNumber := t.Kind() != reflect.String && t != reflect.TypeFor[time.Duration]()
+	if n.Kind == yaml.ScalarNode && isNumber {
 		n.Tag, n.Style = "", 0 // A number in quotes is still that number.
 		n.Value = leadingZeros.ReplaceAllString(n.Value, "$1$2")
 	}
 	value := reflect.New(t)
 	valid := n.Decode(value.Interface()) == nil && (t.Kind() == reflect.String || !otherBase.MatchString(n.Value))
-	isNumber := t.Kind() != reflect.String && t != reflect.TypeFor[time.Duration]()
 	if err := decimal.CheckPoint(n.Value); err != nil && isNumber && !neverThousands[key] {
 		return fmt.Errorf("line %d: %s: %w", n.Line, key, err)
 	}
@@ -243,9 +234,25 @@ func inspectScalar(n *yaml.Node, t reflect.Type, key string) error {
 	}
 	switch {
 	case !valid || math.IsNaN(number) || math.IsInf(number, 0):
-		return fmt.Errorf("line %d: %s must be %s, not %q", n.Line, key, want, n.Value)
+		return fmt.Errorf("line %d: %s must be %s, not %q", n.Line, key, describe(t), n.Value)
 	case number < 0 && key != "seed":
 		return fmt.Errorf("line %d: %s must not be negative", n.Line, key)
 	}
 	return nil
+}
+
+// describe says what a scalar of a type looks like.
+func describe(t reflect.Type) string {
+	switch {
+	case t == reflect.TypeFor[time.Duration]():
+		return "a time with its unit, such as 800ms or 10s"
+	case t.Kind() == reflect.Bool:
+		return "true or false"
+	case t.Kind() == reflect.Float64:
+		return "a number"
+	case t.Kind() == reflect.String:
+		return "a word"
+	default:
+		return "a whole number"
+	}
 }
