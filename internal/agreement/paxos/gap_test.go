@@ -181,3 +181,37 @@ func TestACoreWithAGapVotesAcrossChangesOfTheListButNotOfItsMembers(t *testing.T
 		t.Error("the only other disk with 7 has left")
 	}
 }
+
+func TestAcceptsThatWereOverruledCloseNoGap(t *testing.T) {
+	s := inFormat(t, stream.Format7)
+	s.elect(2, 0, 1)
+	for number := range uint64(8) {
+		s.open(2, 100+number)
+		s.talk(2)
+	}
+	s.cores[0].policy.gone = paxos.Only(2)
+	s.elect(0, 1)
+	s.open(0, 7)
+	s.talk(0, 1)
+	s.holdBacklog()
+	s.talk(0, 2)
+	if !s.cores[2].said.Gapped() {
+		t.Fatal("it has no gap")
+	}
+	s.expect(2)
+}
+
+func TestALaterBranchWithinAGapEndsIt(t *testing.T) {
+	s := withGap(t)
+	late := s.cores[2]
+	header := late.blocks[len(late.blocks)-1]
+	header.Number, header.FirstIndex, header.LastSlot, header.Count = header.Number+1, header.NextIndex(), header.LastSlot+1, 0
+	header.Branch = header.Branch.Next(1<<40, header)
+	s.deliver(0, 2, paxos.Block{Block: stream.Block{Header: header}, Epoch: 1, FlightBytes: 1})
+	s.talk(2)
+	s.expect(2)
+	s.expectSure(2, false)
+	if late.said.Gapped() || !slices.ContainsFunc(late.stored, is[record.Forsake]) {
+		t.Error("it keeps slots of the history that the branch has left")
+	}
+}

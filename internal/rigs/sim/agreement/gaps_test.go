@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 // comeBack has some cores away behind a link of three streams. Others are lost for good as they return.
@@ -56,4 +57,90 @@ func TestCommitsGoOnWhileTheCoresThatTheyNeedCatchUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// In a scene with a gap, the holders have what the late cores have passed, and not what those have parked. The level core has both.
+const levelOne, holderTwo, lateTwo paxos.Set = 0b00001, 0b00110, 0b11000
+
+// stageGap plays a scene that begins with the holders cut off, and the late cores' backlogs held. mend lets the holders back.
+func stageGap(t *testing.T, scene func(w *world, mend func())) {
+	t.Helper()
+	stageWith(t, Options{Gaps: true}, func(w *world) {
+		w.nominees, w.reading = levelOne, true
+		w.apart(0)
+		w.copies = make([]faultfs.Snapshot, len(w.cores))
+		w.each(levelOne|holderTwo, func(c *core) { w.copies[c.id] = c.disk.fs.Snapshot(dataDir) })
+		w.apart(lateTwo)
+		w.each(lateTwo, func(c *core) { c.starved++ })
+		var undo []func()
+		for holder := range holderTwo.All() {
+			for other := range (levelOne | lateTwo).All() {
+				undo = append(undo, w.net.block(holder, other, false), w.net.block(other, holder, false))
+			}
+		}
+		w.RunUntil(w.Now() + 2*time.Second)
+		if w.result.Parks == 0 {
+			w.fail(Progress, "nothing is parked\n%s", w.describe())
+		}
+		scene(w, func() {
+			for _, unblock := range undo {
+				unblock()
+			}
+		})
+		w.each(lateTwo, func(c *core) { c.starved = 0 })
+	})
+}
+
+func (w *world) each(cores paxos.Set, do func(*core)) {
+	for c := range cores.All() {
+		do(w.cores[c])
+	}
+}
+
+func (c *core) emptyDisk() {
+	c.disk.cutPower()
+	c.disk.bad = true
+	c.disk.fs.Replace(dataDir, nil)
+	c.start()
+}
+
+func TestParkedSlotsOutlastTheOnlyLevelCoreAndRestarts(t *testing.T) {
+	stageGap(t, func(w *world, mend func()) {
+		w.each(levelOne, func(c *core) { c.gone = true; c.kill() })
+		for range 2 {
+			w.each(lateTwo, func(c *core) { c.kill(); c.start() })
+		}
+		mend()
+		w.nominees = paxos.Only(holderTwo.First())
+		w.RunUntil(w.Now() + 3*time.Second)
+	})
+}
+
+func TestLostDisksWaitForTheLastHolderOfAGap(t *testing.T) {
+	stageGap(t, func(w *world, mend func()) {
+		w.each(levelOne|paxos.Only(holderTwo.First()), (*core).emptyDisk)
+		w.each(lateTwo, func(c *core) { c.starved = 0; c.disk.cutPower(); c.start() })
+		w.RunUntil(w.Now() + 2*longSilence)
+		mend()
+	})
+}
+
+func TestABlackoutKeepsWhatIsParked(t *testing.T) {
+	stageGap(t, func(w *world, mend func()) {
+		w.each(holderTwo|lateTwo, func(c *core) { c.disk.cutPower(); c.start() })
+		w.each(levelOne, (*core).emptyDisk)
+		mend()
+		w.RunUntil(w.Now() + longSilence)
+	})
+}
+
+func TestCopiesGoOnAlthoughSomeHavePassedWhatNoneHas(t *testing.T) {
+	stageGap(t, func(w *world, mend func()) {
+		w.each(lateTwo, func(c *core) { w.copies[c.id], c.starved = c.disk.fs.Snapshot(dataDir), 0 })
+		mend()
+		w.settle()
+		if w.rollBack(); w.result.Forsaken != lateTwo.Len() {
+			w.fail(Progress, "%d cores have given up their gaps", w.result.Forsaken)
+		}
+	})
 }

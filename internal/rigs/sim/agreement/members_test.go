@@ -180,6 +180,7 @@ func (w *world) startFive() {
 	w.drawShape()
 	w.shape.cores, w.shape.clients, w.shape.largeShare = 5, 5, 0
 	w.shape.beat, w.shape.sendEvery, w.shape.faultsFor = 20*time.Millisecond, 100*time.Millisecond, 6*time.Second
+	w.shape.gapShape = gapShape{latest: w.options.Gaps, parkBytes: 1}
 	w.populate()
 	for _, c := range w.cores {
 		c.start()

@@ -18,11 +18,15 @@ var verdict = regexp.MustCompile(`seed \d+: ([a-z -]+) broken at .*`)
 
 // stagedBy has the scenes for defects that TestSeeds would take many minutes to meet.
 var stagedBy = map[string]string{
-	"a core comes back in one step":                  "TestNoCommitIsLostIfTheWitnessesMissACoresReturn",
-	"some of the witnesses vouch for a covered core": "TestOldDisksWaitForTheOneWitnessThatKnowsMore",
-	"a leader needs no witness":                      "TestNoCoreLeadsByPromisesThatNoWitnessKnows",
-	"votes of an earlier incarnation count":          "TestAVoteEndsWithItsDisk",
-	"a start trusts the blocks of the last frame":    "TestNoBlockRestsOnASyncThatFailed",
+	"a core comes back in one step":                   "TestNoCommitIsLostIfTheWitnessesMissACoresReturn",
+	"some of the witnesses vouch for a covered core":  "TestOldDisksWaitForTheOneWitnessThatKnowsMore",
+	"a leader needs no witness":                       "TestNoCoreLeadsByPromisesThatNoWitnessKnows",
+	"votes of an earlier incarnation count":           "TestAVoteEndsWithItsDisk",
+	"a start trusts the blocks of the last frame":     "TestNoBlockRestsOnASyncThatFailed",
+	"a gap's ledger obliges nobody":                   "TestParkedSlotsOutlastTheOnlyLevelCoreAndRestarts",
+	"a gap is left out of a new segment":              "TestParkedSlotsOutlastTheOnlyLevelCoreAndRestarts",
+	"a gap is given up before all have answered":      "TestLostDisksWaitForTheLastHolderOfAGap",
+	"a gap is given up although a core has its slots": "TestABlackoutKeepsWhatIsParked",
 }
 
 // TestPlantedDefects builds the cores with one defect at a time, and requires
@@ -196,6 +200,30 @@ func TestPlantedDefects(t *testing.T) {
 		"time may go back": {
 			File: "internal/agreement/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
 		},
+		"a gap ends with what is only proposed": {
+			File: "internal/agreement/paxos/gap.go", Old: "Slot: leader.Applied, Trail", New: "Slot: max(leader.Applied, leader.Proposed), Trail",
+		},
+		"a gap's ledger obliges nobody": {
+			File: "internal/agreement/paxos/ledger.go", Old: "s.floor() <= n.me.Applied", New: "s.Applied <= n.me.Applied",
+		},
+		"a gap is left out of a read": {
+			File: "internal/agreement/paxos/read.go", Old: "return n.me.floor()", New: "return n.me.Applied",
+		},
+		"a gap closes with any accepts": {
+			File: "internal/agreement/paxos/parking.go", Old: "if trail == mark.Trail {", New: "if true {",
+		},
+		"a gap is given up before all have answered": {
+			File: "internal/agreement/paxos/parking.go", Old: "r.Answered != n.view.Others() || !r.Enough || r.SureSuffice", New: "false",
+		},
+		"a gap is given up although a core has its slots": {
+			File: "internal/agreement/paxos/parking.go", Old: "return holders == 0 &&", New: "return holders|1 != 0 &&",
+		},
+		"a gap is left out of a new segment": {
+			File: "internal/storage/store/append.go", Old: "if w.gap.End().Slot > 0 {", New: "if false {",
+		},
+		"a gap's files go before blocks have their slots": {
+			File: "internal/storage/store/parked.go", Old: "p.last <= l.last.LastSlot", New: "p.last <= l.last.LastSlot+1",
+		},
 		"a new segment's name is not synced": {
 			File: "internal/storage/store/publish.go", Old: "err = f.fs.SyncDir(f.dir)", New: "if name == metaName { err = f.fs.SyncDir(f.dir) }",
 		},
@@ -207,6 +235,9 @@ func TestPlantedDefects(t *testing.T) {
 			t.Parallel() // most of a short search is its build
 			test := cmp.Or(stagedBy[name], "TestSeeds")
 			args := []string{"./internal/rigs/sim/agreement", "-vet=off", "-cpu", "8", "-run", test, "-seeds", "10000", "-failures", "1", "-safety"}
+			if strings.HasPrefix(name, "a gap") {
+				args = append(args, "-gaps")
+			}
 			output, _ := plant.Go(t, []plant.Edit{edit}, "test", args...).CombinedOutput()
 			for _, found := range verdict.FindAllSubmatch(output, -1) {
 				if slices.Contains(safety, agreement.Rule(found[1])) {
@@ -227,6 +258,7 @@ func TestPlantedTinyBounds(t *testing.T) {
 		{"agreement/paxos/disk.go", "maxUnsyncedBytes", "4096"},
 		{"agreement/paxos/slots.go", "maxAheadSlots", "16"},
 		{"agreement/paxos/slots.go", "maxAheadBytes", "4096"},
+		{"agreement/record/gap.go", "MaxStretches", "3"},
 		{"agreement/paxos/repair.go", "maxFetchSlots", "4"},
 		{"agreement/paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
 		{"agreement/paxos/spread.go", "maxOpenBytes", "2048"},

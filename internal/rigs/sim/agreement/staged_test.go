@@ -15,9 +15,15 @@ import (
 // stage plays a scene on five cores, which must then settle with sound logs.
 func stage(t *testing.T, scene func(*world)) {
 	t.Helper()
+	stageWith(t, Options{}, scene)
+}
+
+func stageWith(t *testing.T, options Options, scene func(*world)) {
+	t.Helper()
 	t.Parallel()
 	for seed := range uint64(6) {
-		w := &world{options: Options{Seed: seed, Retentions: None}, rng: rand.New(rand.NewPCG(seed, 0)), loaded: true, formatted: true}
+		options.Seed, options.Retentions = seed, None
+		w := &world{options: options, rng: rand.New(rand.NewPCG(seed, 0)), loaded: true, formatted: true}
 		if err := w.guard(func() {
 			w.startFive()
 			w.shape.faultsFor = time.Hour
