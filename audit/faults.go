@@ -60,6 +60,7 @@ var slowFaults = []fault{
 	{"fail syncs", func(n *nemesis) { n.breakDisks(failing) }},
 	{"blackout, and spares", (*nemesis).blackoutWithSpares},
 	{"hang syncs", func(n *nemesis) { n.breakDisks(hanging) }},
+	{"need late cores", (*nemesis).needLateCores},
 	{"back up", (*nemesis).backUp},
 	// These need a backup, so they come after it.
 	{"restore some cores", func(n *nemesis) { n.redoSome(n.restoreBesideRunning) }},
