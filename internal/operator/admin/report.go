@@ -41,6 +41,8 @@ type Report struct {
 	// Nodes has the cores first, in their order, and then the receivers, the worst first.
 	Nodes []Node `json:"nodes"`
 
+	// catchingUp counts the cores that would vote if they were level.
+	catchingUp int
 	// subscriptions is as in fleet.Picture, if Fleet is set.
 	subscriptions map[string][]string
 }
@@ -113,6 +115,8 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 			r.LastIndex = max(r.LastIndex, n.LastIndex)
 			if health.Votes(agreement) {
 				r.Voting++
+			} else if agreement.GetVoting() && !agreement.GetDiskHangs() {
+				r.catchingUp++
 			}
 			if inTouchWithLeader(agreement) && agreement.GetBallot() >= ballot {
 				r.Leader, ballot = agreement.GetLeader(), agreement.GetBallot()
@@ -208,6 +212,8 @@ func (r *Report) problem(format string, args ...any) {
 
 func (r *Report) diagnoseQuorum() {
 	switch majority := r.Cores/2 + 1; {
+	case r.Voting < majority && r.Voting+r.catchingUp >= majority && r.Leader != "":
+		r.problem("Only %d of %d cores are level, so commits rest on those that are catching up. Restart none, and bring back the cores below.", r.Voting, r.Cores)
 	case r.Voting < majority:
 		r.problem("Only %d of %d cores answer and vote, and nothing commits with fewer than %d. Bring back the cores below.", r.Voting, r.Cores, majority)
 		r.blameCores()
