@@ -119,6 +119,8 @@ type Core struct {
 	seq      *sequencer.Sequencer // the machine's
 	standing standing
 	reads    []*readRound
+	// gapped is what announceGap last found.
+	gapped bool
 
 	// ctx ends, with the cause, when the core must stop; done once it has.
 	ctx  context.Context

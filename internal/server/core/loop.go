@@ -96,6 +96,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		effects.WakeAt, held = min(effects.WakeAt, retryAt), true
 	}
 	c.followSeats()
+	c.announceGap()
 	c.review()
 	return effects, held
 }

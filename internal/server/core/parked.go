@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -31,4 +32,16 @@ func (c *Core) handBack(parked record.Parked) {
 	c.machine.Unparked(c.now(), parked)
 	c.mu.Unlock()
 	c.turns.owed.Raise()
+}
+
+// announceGap logs when the core begins to vote past a gap, and when that has closed. The caller holds c.mu.
+func (c *Core) announceGap() {
+	gapped := c.machine.View().Me().Gapped()
+	switch {
+	case gapped && !c.gapped:
+		c.announce(slog.LevelInfo, "voting before it has caught up, since commits need this core")
+	case c.gapped && !gapped:
+		c.announce(slog.LevelInfo, "the gap in this core's log has closed")
+	}
+	c.gapped = gapped
 }
