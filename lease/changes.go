@@ -51,13 +51,14 @@ type cursor struct {
 	in       *changes
 	next     int
 	restores uint64
+	format7  bool
 }
 
 // advance returns the changes since the last call. If they are not all known, any name may have changed.
 func (c *cursor) advance(t *Table, restores uint64) (news []change, all bool) {
 	was := *c
-	*c = cursor{in: t.recent, restores: restores}
-	follows := was.in == c.in && was.restores == restores
+	*c = cursor{in: t.recent, restores: restores, format7: t.format7}
+	follows := was.in == c.in && was.restores == restores && was.format7 == t.format7
 	if c.in == nil {
 		return nil, follows
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater"
@@ -19,9 +20,12 @@ const delivery = 2 * time.Second
 type Claim struct {
 	Name, Holder string
 	TTL          time.Duration
-	// ID, if set, is unique to the attempt. A Claim with the same ID, at any replica, keeps
-	// its place in line or extends its lease. It is then up to the caller to [Client.Withdraw].
-	// Once it is withdrawn, or its lease released, a repeat fails with [ErrEnded].
+	// ID, if set, is unique to the attempt, and should be a fresh UUID of version 7. A Claim with the same ID, at
+	// any replica, keeps its place in line or extends its lease. It is then up to the caller to [Client.Withdraw].
+	// Once it is withdrawn, or its lease has ended, a repeat fails with [ErrEnded].
+	//
+	// The table forgets old attempts, and then refuses every ID that is as old. Other IDs than such UUIDs tell no
+	// age, so all of them fail with [ErrInvalid] once more than [MaxEnded] of their attempts have ended.
 	ID string
 	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
 	// taken, and with [Forever] only the context bounds it.
@@ -45,9 +49,17 @@ type Grant struct {
 // patience ends. Callers are served in the order of their first requests. One that is too
 // slow to take its turn goes to the end of the line.
 //
-// A Claim without an ID that fails withdraws itself, and so leaves neither a place nor a lease.
-// It waits a moment for that. Through an outage the withdrawal goes on in the background.
+// A Claim without an ID that fails withdraws itself, and so leaves neither a place nor a lease. One with an ID
+// keeps its place for a repeat, but loses it if its turn comes first. Claim waits a moment to tell the table
+// either. Through an outage that goes on in the background.
 func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
+	if strings.HasPrefix(claim.ID, ownIDPrefix) {
+		return Grant{}, fmt.Errorf("%w: ids that start with %q are reserved", ErrInvalid, ownIDPrefix)
+	}
+	return c.claim(ctx, claim)
+}
+
+func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	r := claim.request()
 	if err := cmp.Or(r.check(), ctx.Err()); err != nil {
 		return Grant{}, err
@@ -55,16 +67,19 @@ func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
 	grant, waited, err := c.takeInTurn(ctx, patient, &r)
-	// It asks once more, as one who does not wait, if it could outwait no notice. So does one that stays in line, or the
-	// next would have to outwait it. An answer that came too late to wait on may have followed an outage, and others go first.
-	asksAgain := millis(claim.Patience) < r.TurnMillis || claim.ID != "" && waited
-	if kept, rejected := errors.AsType[*HeldError](err); rejected && kept.Lease.Token == 0 && asksAgain {
+	if c.asksLastInFormat6(ctx, claim, r, waited, err) {
 		last := r
 		last.TurnMillis = 0
 		grant, _, err = c.takeInTurn(ctx, patient, &last)
 	}
-	if _, rejected := errors.AsType[*HeldError](err); err != nil && claim.ID == "" && (r.TurnMillis > 0 || !rejected) {
+	_, rejected := errors.AsType[*HeldError](err)
+	queued := r.TurnMillis > 0
+	switch {
+	case err == nil:
+	case claim.ID == "" && (queued || !rejected):
 		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL, err)
+	case mayBeRepeated(claim.ID) && queued && !errors.Is(err, ErrEnded) && !errors.Is(err, ErrInvalid):
+		c.abandon(request{Op: leave, Name: r.Name, ID: r.ID}, 0, nil)
 	}
 	return grant, err
 }
@@ -114,18 +129,27 @@ func errIDOf(holder string) error {
 	return fmt.Errorf("%w: %q holds the name under this id; give each attempt its own", ErrInvalid, holder)
 }
 
-// awaitTurn waits until a caller may take a name, or must ask for a place again.
+// awaitTurn waits until a caller should ask again: to take the name, to answer a roll call, or for a place.
 func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
 	return c.watcher.await(ctx, &watch{name: name, eager: true, when: func(p replica.Progress) time.Time {
-		if e := c.table.byName[name]; e != nil && (e.byID[id] != nil || len(e.Line) > MaxWaiters/2 && e.ID != id) {
-			return e.turnOf(id)
+		e := c.table.byName[name]
+		if e == nil {
+			return now(p)
 		}
-		return now(p)
+		w := e.byID[id]
+		crowded := len(e.Line) > MaxWaiters/2 && e.ID != id
+		switch {
+		case w == nil && !crowded, w != nil && w.Away:
+			return now(p)
+		case e.format7:
+			return e.asksAt(w)
+		}
+		return e.turnOf(id)
 	}})
 }
 
 // Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one. That
-// Claim then fails with [ErrEnded], also if it is made again within a day.
+// Claim then fails with [ErrEnded], also if it is made again.
 func (c *Client) Withdraw(ctx context.Context, name, id string) error {
 	_, err := c.submit(ctx, withdrawalOf(name, id))
 	return err

@@ -1,45 +1,61 @@
 package lease
 
-// An attempt that its caller has ended is not granted again. A call that still waits, or a request that was held up
-// at another replica, may repeat one. Stored logs rest on each bound in this file.
+// An attempt that has ended is never granted again, although a call that still waits, or a request that was held up at
+// another replica, may repeat it. The table cannot remember them all, so forgetting one refuses every id that is as old.
+// Stored logs rest on each bound in this file.
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
-	// keptWithdrawals is how many of the latest withdrawals are remembered whatever their age.
-	keptWithdrawals = 4096
-	// From format 6 on, those before are remembered for keptFor, up to maxKept, and so are releases and expiries.
+	// MaxEnded is how many ended attempts a table remembers with ids that are UUIDs of version 7, and how many with others.
+	MaxEnded = 1 << 18
+	// keptFor is how long after its id's date an attempt is remembered, and how long a line is that nobody asks in.
+	// Format 6 rests on it too.
 	keptFor = 24 * time.Hour
-	maxKept = 1 << 18
+	// maxAhead is how far an id's date may be ahead of the cores' time. To forget a later one would refuse sound ids for long.
+	maxAhead = time.Hour
 	// ownIDPrefix starts an id that no other Client knows. Its requests keep their order, so none repeats it late.
 	ownIDPrefix = "tidewater/"
 )
 
-var errAttemptEnded = fmt.Errorf("%w: the attempt with this id was withdrawn, or its lease released", ErrEnded)
+var (
+	errAttemptEnded = fmt.Errorf("%w: the attempt with this id was withdrawn, or has had its lease", ErrEnded)
+	errTooOld       = fmt.Errorf("%w, or may have: attempts as old as this id are forgotten; make a new one, by a clock that is right", ErrEnded)
+	errUndated      = fmt.Errorf("%w: the id must be a UUID of version 7, since too many attempts with other ids have ended to remember them", ErrInvalid)
+
+	uuid7 = regexp.MustCompile(`^[[:xdigit:]]{8}-[[:xdigit:]]{4}-7[[:xdigit:]]{3}-[89abAB][[:xdigit:]]{3}-[[:xdigit:]]{12}$`)
+)
 
 func ownID() string { return ownIDPrefix + rand.Text() }
 
-func hasFormat6(command tidewater.Command) bool { return command.Format >= int(stream.Format6) }
+// mayBeRepeated reports whether an id is one that a caller chose.
+func mayBeRepeated(id string) bool { return id != "" && !strings.HasPrefix(id, ownIDPrefix) }
 
-// ended has digests of attempts, the oldest first.
-type ended struct {
-	Withdrawn       []uint64 `json:"withdrawn,omitempty"`
-	WithdrawnBefore attempts `json:"withdrawn_earlier,omitzero"`
-	Released        attempts `json:"released,omitzero"`
-	// Expired have not ended, but a late release of their leases ends them.
-	Expired attempts `json:"expired,omitzero"`
+// dateOf returns the Unix time in milliseconds of a UUID of version 7, and 0 for any other id.
+func dateOf(id string) int64 {
+	if !uuid7.MatchString(id) {
+		return 0
+	}
+	ms, _ := strconv.ParseInt(id[:8]+id[9:13], 16, 64) // they are 12 hexadecimal digits
+	return ms
+}
+
+func checkDate(id string, wall time.Time) error {
+	if date := time.UnixMilli(dateOf(id)); date.After(wall.Add(maxAhead)) {
+		return fmt.Errorf("%w: the id is dated %s, over an hour ahead of the cores: check the caller's clock", ErrInvalid, date.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 func digestOf(name, id string) uint64 {
@@ -47,91 +63,99 @@ func digestOf(name, id string) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
-func (e *ended) has(r request) bool {
-	digest := digestOf(r.Name, r.ID)
-	return slices.Contains(e.Withdrawn, digest) || e.WithdrawnBefore.count()[digest] > 0 || e.Released.count()[digest] > 0
+// knows reports whether an attempt holds a name, or has a place in its line. The entry may be nil.
+func (e *entry) knows(id string) bool { return e != nil && (e.ID == id || e.byID[id] != nil) }
+
+// admit refuses a request to acquire whose attempt has ended, or may have. Its name's entry may be nil.
+func (t *Table) admit(r request, e *entry, wall time.Time) error {
+	switch {
+	case !mayBeRepeated(r.ID):
+		return nil
+	case t.ended6.has(r), e != nil && e.ID == r.ID && e.Void:
+		return errAttemptEnded
+	case e.knows(r.ID):
+		return nil
+	case t.ended6.Expired.count()[digestOf(r.Name, r.ID)] > 0:
+		return errAttemptEnded
+	}
+	return cmp.Or(checkDate(r.ID, wall), t.ended.check(r.Name, r.ID))
 }
 
-func (e *ended) noteWithdrawal(r request, command tidewater.Command) {
-	digest := digestOf(r.Name, r.ID)
-	if slices.Contains(e.Withdrawn, digest) {
+// ended are the attempts that have. Those whose ids have no date are all equally old, so they are kept apart.
+type ended struct {
+	Dated   endings `json:"dated,omitzero"`
+	Undated endings `json:"undated,omitzero"`
+}
+
+// endings refuse each attempt that was ever added: it is in List, or is dated before Horizon.
+type endings struct {
+	// List is sorted.
+	List    []ending `json:"attempts,omitempty"`
+	Horizon int64    `json:"horizon,omitempty"`
+}
+
+type ending struct {
+	Date   int64  `json:"date,omitempty"`
+	Digest uint64 `json:"id"`
+}
+
+func (a ending) compare(b ending) int {
+	return cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(a.Digest, b.Digest))
+}
+
+// find returns an attempt's ending, and the endings among which it belongs.
+func (e *ended) find(name, id string) (ending, *endings) {
+	one := ending{dateOf(id), digestOf(name, id)}
+	if one.Date == 0 {
+		return one, &e.Undated
+	}
+	return one, &e.Dated
+}
+
+func (e *ended) check(name, id string) error {
+	one, among := e.find(name, id)
+	_, found := slices.BinarySearchFunc(among.List, one, ending.compare)
+	switch {
+	case found:
+		return errAttemptEnded
+	case one.Date >= among.Horizon:
+		return nil
+	case one.Date == 0:
+		return errUndated
+	}
+	return errTooOld
+}
+
+func (e *ended) add(name, id string) {
+	one, among := e.find(name, id)
+	i, found := slices.BinarySearchFunc(among.List, one, ending.compare)
+	if found || one.Date < among.Horizon || !mayBeRepeated(id) {
 		return
 	}
-	if e.Withdrawn = append(e.Withdrawn, digest); len(e.Withdrawn) > keptWithdrawals {
-		if hasFormat6(command) {
-			e.WithdrawnBefore.add(attempt{Digest: e.Withdrawn[0]}, command.LeaseTime)
-		}
-		e.Withdrawn = e.Withdrawn[1:]
+	among.List = slices.Insert(among.List, i, one)
+	if len(among.List) > MaxEnded {
+		among.forgetBefore(among.List[0].Date + 1)
 	}
 }
 
-// mayBeRepeated reports whether a lease's request has an id that its caller chose.
-func (e *entry) mayBeRepeated() bool { return e.ID != "" && !strings.HasPrefix(e.ID, ownIDPrefix) }
+func (e *ended) forgetBefore(wall time.Time) { e.Dated.forgetBefore(wall.UnixMilli()) }
 
-func grantOf(name string, token uint64) uint64 { return digestOf(name, strconv.FormatUint(token, 10)) }
-
-func (e *ended) noteExpiry(of *entry) {
-	if of.Format6 && of.mayBeRepeated() {
-		e.Expired.add(attempt{Digest: digestOf(of.Name, of.ID), Grant: grantOf(of.Name, of.Token)}, of.end())
+func (e *endings) forgetBefore(date int64) {
+	for len(e.List) > 0 && e.List[0].Date < date {
+		e.Horizon = e.List[0].Date + 1
+		e.List = e.List[1:]
+	}
+	if len(e.List) == 0 {
+		e.List = nil
 	}
 }
 
-// noteRelease takes a release, and its name's entry, which may be nil.
-func (e *ended) noteRelease(r request, of *entry, command tidewater.Command) {
-	switch {
-	case !hasFormat6(command):
-	case of == nil || !of.hasToken(r.Token):
-		grant := grantOf(r.Name, r.Token)
-		if i := slices.IndexFunc(e.Expired.List, func(a attempt) bool { return a.Grant == grant }); i >= 0 {
-			e.Released.add(attempt{Digest: e.Expired.List[i].Digest}, command.LeaseTime)
-		}
-	case of.mayBeRepeated():
-		e.Released.add(attempt{Digest: digestOf(of.Name, of.ID)}, command.LeaseTime)
-	}
+func (e *ended) isSorted() bool {
+	return slices.IsSortedFunc(e.Dated.List, ending.compare) && slices.IsSortedFunc(e.Undated.List, ending.compare)
 }
 
 func (e *ended) clone() ended {
-	return ended{slices.Clone(e.Withdrawn), e.WithdrawnBefore.clone(), e.Released.clone(), e.Expired.clone()}
-}
-
-// attempts are each remembered for keptFor, up to maxKept.
-type attempts struct {
-	List []attempt `json:"attempts"`
-
-	counts map[uint64]int // of each digest in List; nil until it is needed
-}
-
-type attempt struct {
-	Digest uint64 `json:"id"`
-	// Grant is the digest of an expired lease's name and token.
-	Grant uint64 `json:"grant,omitempty"`
-	// Second is the lease time at which it was added.
-	Second int64 `json:"at"`
-}
-
-// IsZero is for the JSON encoder.
-func (a attempts) IsZero() bool { return len(a.List) == 0 }
-
-func (a *attempts) clone() attempts { return attempts{List: slices.Clone(a.List)} }
-
-func (a *attempts) count() map[uint64]int {
-	if a.counts == nil {
-		a.counts = map[uint64]int{}
-		for _, one := range a.List {
-			a.counts[one.Digest]++
-		}
-	}
-	return a.counts
-}
-
-func (a *attempts) add(one attempt, at time.Time) {
-	one.Second = at.Unix()
-	a.count()[one.Digest]++
-	a.List = append(a.List, one)
-	for oldest := at.Add(-keptFor).Unix(); len(a.List) > maxKept || a.List[0].Second < oldest; a.List = a.List[1:] {
-		forgotten := a.List[0].Digest
-		if a.counts[forgotten]--; a.counts[forgotten] == 0 {
-			delete(a.counts, forgotten)
-		}
-	}
+	c := *e
+	c.Dated.List, c.Undated.List = slices.Clone(c.Dated.List), slices.Clone(c.Undated.List)
+	return c
 }

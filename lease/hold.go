@@ -46,7 +46,7 @@ func (c *Client) Hold(ctx context.Context, name, holder string, ttl time.Duratio
 	defer c.useStandIns()()
 	k := keeper{client: c, ttl: ttl}
 	for {
-		grant, err := c.Claim(ctx, claim)
+		grant, err := c.claim(ctx, claim)
 		if err == nil {
 			var began bool
 			if began, err = k.run(ctx, grant, work); began {

@@ -23,6 +23,7 @@ type simulated struct {
 	table    lease.Table
 	progress replica.Progress
 	changed  chan struct{}
+	format   int
 	// stalled are commands that wait for resume, while cut is set.
 	stalled [][]byte
 	cut     atomic.Bool
@@ -31,12 +32,24 @@ type simulated struct {
 	refusals atomic.Int64
 }
 
+// simulate runs a test in the format that is in force while an upgrade rolls, and in the one after it.
 func simulate(t *testing.T, test func(*testing.T, *simulated, *lease.Client)) {
+	for _, format := range []int{6, 7} {
+		simulateIn(t, format, test)
+	}
+}
+
+func simulateIn(t *testing.T, format int, test func(*testing.T, *simulated, *lease.Client)) {
 	// The race detector crashes if two processors fire a bubble's timers at once: https://go.dev/issue/78156.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(at(0)))
-		s := &simulated{changed: make(chan struct{})}
+		defer func() {
+			if t.Failed() {
+				t.Log("in format", format)
+			}
+		}()
+		s := &simulated{changed: make(chan struct{}), format: format}
 		s.progress.Next.Index = 1
 		test(t, s, lease.NewClient(s, &s.table))
 		time.Sleep(time.Hour) // for withdrawals in the background
@@ -66,7 +79,7 @@ func (s *simulated) SubmitKeyed(ctx context.Context, _ string, data []byte) (rep
 func (s *simulated) apply(data []byte) replica.Result[error] {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	command := tidewater.Command{Index: s.progress.Next.Index, Time: time.Now(), LeaseTime: time.Now().Add(-time.Hour), Data: data, Format: 6}
+	command := tidewater.Command{Index: s.progress.Next.Index, Time: time.Now(), LeaseTime: time.Now().Add(-time.Hour), Data: data, Format: s.format}
 	s.progress = replica.Progress{Next: command.Next(), Time: command.Time, LeaseTime: command.LeaseTime}
 	close(s.changed)
 	s.changed = make(chan struct{})

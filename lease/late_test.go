@@ -6,13 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/lease"
@@ -106,7 +106,7 @@ func testHoldReleasesItsLeaseWhenItsReplicaEnds(t *testing.T) {
 }
 
 func TestAWithdrawnClaimFailsAfterManyOtherWithdrawals(t *testing.T) {
-	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+	simulateIn(t, 6, func(t *testing.T, s *simulated, client *lease.Client) {
 		for i := range 4200 {
 			s.apply([]byte(`{"lease":"withdraw","name":"route","id":"` + fmt.Sprint(i) + `"}`))
 		}
@@ -155,7 +155,10 @@ func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
 			}
 			s.lag = 0
 			held, err := ada.Acquire(t.Context(), "route", "ada", time.Hour)
+			time.AfterFunc(time.Second/2, func() { s.refusals.Store(math.MaxInt64) }) // so bob cannot say that his call ends
 			_, _ = bob.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "stays", Patience: time.Second})
+			time.Sleep(time.Minute)
+			s.refusals.Store(0)
 			err = errors.Join(err, ada.Release(t.Context(), held))
 			freed := time.Now()
 			_, claimErr := ada.Claim(t.Context(), lease.Claim{Name: "route", Holder: "carl", TTL: time.Hour, Patience: lease.Forever})
@@ -167,17 +170,15 @@ func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
 }
 
 func TestAWithdrawalIsNeverForgotten(t *testing.T) {
-	var failure error
-	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
+	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
 		for i := range 4200 {
 			time.Sleep(time.Hour)
 			s.apply([]byte(`{"lease":"withdraw","name":"route","id":"` + fmt.Sprint(i) + `"}`))
 		}
-		if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"}); err == nil {
-			failure = errors.New("the withdrawn claim was granted")
+		if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"}); !errors.Is(err, lease.ErrEnded) {
+			t.Errorf("the withdrawn claim ended with %v", err)
 		}
 	})
-	knownbug.Always(t, "A withdrawn attempt to get a lease can succeed much later", failure)
 }
 
 func TestALateRepeatTakesNoNameAfterItsRelease(t *testing.T) {
@@ -212,7 +213,7 @@ func TestEachRequestIsJudgedByItsOwnFormat(t *testing.T) {
 		"withdrawn":      {manyWithdrawals, wait("ada"), lease.ErrEnded},
 		"another holder": {[]string{wait("ada")}, `{"lease":"acquire","name":"a","holder":"bob","id":"ada","ttl_ms":9000}`, lease.ErrInvalid},
 	} {
-		for format, want := range map[int]error{5: nil, 6: c.inFormat6} {
+		for format, want := range map[int]error{5: nil, 6: c.inFormat6, 7: c.inFormat6} {
 			var table, loaded lease.Table
 			command := tidewater.Command{Time: at(0), LeaseTime: at(0), Format: format}
 			for _, data := range c.before {
@@ -237,21 +238,42 @@ func TestAClientsOwnAttemptsLeaveNothingInTheTable(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulated, client *lease.Client) {
 		l, err := client.Acquire(t.Context(), "route", "ada", time.Hour)
 		err = errors.Join(err, client.Release(t.Context(), l))
-		if text, _ := s.table.MarshalJSON(); err != nil || bytes.Contains(text, []byte("released")) {
+		if text, _ := s.table.MarshalJSON(); err != nil || bytes.Contains(text, []byte("attempts")) {
 			t.Errorf("the table is %s: %v", text, err)
 		}
 	})
 }
 
-func TestARequestWithoutItsKeyIsObeyedOrRefused(t *testing.T) {
+// An acknowledgement says that a command is ordered. Only its verdict says what it did to a lease.
+func TestACommandWithoutTheKeyGetsTheVerdictThatItIsNoRequest(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		cluster := coretest.Start(t)
-		_, refusal := cluster.Client().Submit(t.Context(), []byte(`{"lease":"acquire","name":"route","holder":"ada","ttl_ms":60000}`))
-		var failure error
-		if _, err := join(t, cluster).Acquire(t.Context(), "route", "bob", time.Hour); err == nil && refusal == nil {
-			failure = errors.New("the request was acknowledged, and another got the name")
+		r, err := replica.Start(new(lease.Table), replica.Config{Source: cluster.Subscriber(), Client: cluster.Client()})
+		if err != nil {
+			t.Fatal(err)
 		}
-		knownbug.Always(t, "A lease request without its key is acknowledged, and does nothing", failure)
+		defer r.Close()
+		result, err := r.Submit(t.Context(), []byte(`{"lease":"acquire","name":"route","holder":"ada","ttl_ms":60000}`))
+		if err != nil || !errors.Is(result.Verdict, lease.ErrNotLease) {
+			t.Errorf("got %+v, %v", result, err)
+		}
+	})
+}
+
+func TestAnIndexAsAStringRenewsALease(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		cluster := coretest.Start(t)
+		client, key := cluster.Client(), lease.Key("route")
+		index, err := client.SubmitKeyed(t.Context(), key, []byte(`{"lease":"acquire","name":"route","holder":"ada","ttl_ms":2000}`))
+		_, renewErr := client.SubmitKeyed(t.Context(), key, fmt.Appendf(nil, `{"lease":"renew","name":"route","token":"%d","ttl_ms":600000}`, index))
+		if err := errors.Join(err, renewErr); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(3 * time.Second)
+		_, err = join(t, cluster).Acquire(t.Context(), "route", "bob", time.Hour)
+		if held, ok := errors.AsType[*lease.HeldError](err); !ok || held.Lease.Holder != "ada" {
+			t.Errorf("the next caller got %v", err)
+		}
 	})
 }
 
@@ -268,8 +290,8 @@ func TestALateRepeatTakesNoNameAfterALateRelease(t *testing.T) {
 	})
 }
 
-// repeatAfterALateRelease returns an error if a lease of format 5 is granted again after its release in format 6.
-func repeatAfterALateRelease(t *testing.T, renewed bool) error {
+// repeatAfterALateRelease returns an error if a lease of format 5 is granted again after its release in a later one.
+func repeatAfterALateRelease(t *testing.T, renewed bool, later int) error {
 	var table lease.Table
 	var index uint64
 	apply := func(ms, format int, data string) error {
@@ -279,20 +301,26 @@ func repeatAfterALateRelease(t *testing.T, renewed bool) error {
 	err := apply(0, 5, wait("ada"))
 	l, _ := table.Get("a", at(0))
 	if renewed {
-		err = errors.Join(err, apply(1, 6, fmt.Sprintf(`{"lease":"extend","name":"a","token":%d,"ttl_ms":1000}`, l.Token)))
+		err = errors.Join(err, apply(1, later, fmt.Sprintf(`{"lease":"extend","name":"a","token":%d,"ttl_ms":1000}`, l.Token)))
+	} else { // The table learns of the format from any request.
+		err = errors.Join(err, apply(1, later, withdraw("another")))
 	}
-	if late := apply(600_000, 6, fmt.Sprintf(`{"lease":"release","name":"a","token":%d}`, l.Token)); err != nil || !errors.Is(late, lease.ErrEnded) {
+	if late := apply(600_000, later, fmt.Sprintf(`{"lease":"release","name":"a","token":%d}`, l.Token)); err != nil || !errors.Is(late, lease.ErrEnded) {
 		t.Fatal("the lease was not granted, or did not expire:", err, late)
 	}
-	if err := apply(600_001, 6, wait("ada")); !errors.Is(err, lease.ErrEnded) {
+	if err := apply(600_001, later, wait("ada")); !errors.Is(err, lease.ErrEnded) {
 		return fmt.Errorf("the repeat is not ended, and its verdict is %w", cmp.Or(err, errors.New("a grant")))
 	}
 	return nil
 }
 
 func TestALateReleaseEndsTheAttemptOfALeaseOfFormat5(t *testing.T) {
-	if err := repeatAfterALateRelease(t, true); err != nil {
-		t.Error("after a renewal in format 6:", err)
+	for _, later := range []int{6, 7} {
+		if err := repeatAfterALateRelease(t, true, later); err != nil {
+			t.Errorf("after a renewal in format %d: %v", later, err)
+		}
 	}
-	knownbug.Always(t, "A withdrawn attempt to get a lease can succeed much later", repeatAfterALateRelease(t, false))
+	if err := repeatAfterALateRelease(t, false, 7); err != nil {
+		t.Error("without a renewal:", err)
+	}
 }

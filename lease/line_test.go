@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
 
@@ -57,16 +58,105 @@ func TestOneOfManyCallersWhoRetryGetsAFreeName(t *testing.T) {
 }
 
 func TestCallsThatEndBeforeTheirWaitsKeepNoNameFromTheNext(t *testing.T) {
-	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
+	simulateIn(t, 7, func(t *testing.T, _ *simulated, client *lease.Client) {
 		if _, err := client.Acquire(t.Context(), "route", "first", 30*time.Second); err != nil {
 			t.Fatal(err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		var starved error
 		if !retryUntil(ctx, client, "job", time.Minute, 2100*time.Millisecond) {
-			starved = fmt.Errorf("no attempt got the name, which nobody else wants: %w", ctx.Err())
+			t.Error("no attempt got the name, which nobody else wants")
 		}
-		knownbug.Always(t, "Calls that end before their `wait` can keep a free name from each other", starved)
 	})
+}
+
+// The other caller hangs up and retries with fresh ids. It either says so, or is killed each time.
+func TestNoCallerWhoHangsUpStarvesASoundOne(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		for hangsUp := 300 * time.Millisecond; hangsUp < 5*time.Second; hangsUp += 450 * time.Millisecond {
+			for _, patience := range []time.Duration{4 * time.Second, 5 * time.Second, 7 * time.Second} {
+				simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+					if _, err := client.Acquire(t.Context(), "route", "first", 30*time.Second); err != nil {
+						t.Fatal(err)
+					}
+					ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+					defer cancel()
+					var other sync.WaitGroup
+					other.Go(func() {
+						for run := 0; ctx.Err() == nil; run++ {
+							if killed {
+								s.apply(fmt.Appendf(nil, `{"lease":"acquire","name":"route","holder":"dead","ttl_ms":1,"turn_ms":2000,"id":"%d"}`, run))
+								time.Sleep(hangsUp)
+								continue
+							}
+							call, hangUp := context.WithTimeout(ctx, hangsUp)
+							_, _ = client.Claim(call, lease.Claim{Name: "route", Holder: "other", TTL: time.Second, ID: fmt.Sprint(run), Patience: time.Minute})
+							hangUp()
+							time.Sleep(time.Millisecond)
+						}
+					})
+					if !retryUntil(ctx, client, "sound", patience, time.Hour) {
+						t.Errorf("waits of %v starve beside calls of %v (killed: %v)", patience, hangsUp, killed)
+					}
+					other.Wait()
+				})
+			}
+		}
+	}
+}
+
+func TestARepeatKeepsItsPlaceBetweenCalls(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *simulated, client *lease.Client) {
+		if _, err := client.Acquire(t.Context(), "route", "first", 35*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		var later sync.WaitGroup
+		defer later.Wait()
+		later.Go(func() {
+			time.Sleep(time.Second)
+			_, _ = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "later", TTL: time.Hour, Patience: time.Minute})
+		})
+		var err error
+		for range 4 {
+			_, err = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "poller", TTL: time.Hour, ID: "poller", Patience: 10 * time.Second})
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// The format changes before the lease's end, in the turn of a dead waiter, or as the line is served.
+func TestLeasesAndLinesOutlastFinalize(t *testing.T) {
+	for after := time.Duration(0); after < 20*time.Second; after += 130 * time.Millisecond {
+		simulateIn(t, 6, func(t *testing.T, s *simulated, client *lease.Client) {
+			time.AfterFunc(after, func() {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.format = 7
+			})
+			var order []int
+			var all sync.WaitGroup
+			began := time.Now()
+			for caller := range 4 {
+				all.Go(func() {
+					err := client.Hold(t.Context(), "route", "ada", 3*time.Second, func(ctx context.Context, l lease.Lease) error {
+						order = append(order, caller)
+						return s.workFor(4*time.Second)(ctx, l)
+					})
+					if err != nil {
+						t.Errorf("finalized after %v: %v", after, err)
+					}
+				})
+				synctest.Wait()
+				if caller < 2 {
+					s.queueDeadWaiter(caller)
+				}
+			}
+			all.Wait()
+			if !slices.Equal(order, []int{0, 1, 2, 3}) || time.Since(began) > 23*time.Second {
+				t.Errorf("finalized after %v: served %v in %v", after, order, time.Since(began))
+			}
+		})
+	}
 }

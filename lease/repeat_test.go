@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
 
@@ -19,7 +18,7 @@ func TestAWaiterWhoRepeatsPromptlyKeepsItsPlace(t *testing.T) {
 		ask := func(ms int, id string, turn int) bool {
 			index++
 			data := fmt.Appendf(nil, `{"lease":"acquire","name":"a","holder":%q,"id":%[1]q,"ttl_ms":%d,"turn_ms":%d}`, id, freed, turn)
-			return table.Apply(tidewater.Command{Index: index, Time: at(ms), LeaseTime: at(ms), Format: 6, Data: data}) == nil
+			return table.Apply(tidewater.Command{Index: index, Time: at(ms), LeaseTime: at(ms), Format: 7, Data: data}) == nil
 		}
 		if !ask(0, "holder", 0) || ask(0, "dead", deadTurn) || ask(0, "job", turn) || ask(0, "late", 2000) {
 			t.Fatal("the line has not formed behind the holder")
@@ -38,9 +37,7 @@ func TestAWaiterWhoRepeatsPromptlyKeepsItsPlace(t *testing.T) {
 	if got := winner(3000); got != "job" {
 		t.Errorf("after a slower first repeat, the name went to %q", got)
 	}
-	var passed error
 	if got := winner(1500); got != "job" {
-		passed = fmt.Errorf("the name went to %q", got)
+		t.Errorf("the name went to %q", got)
 	}
-	knownbug.Always(t, "A waiter that repeats promptly behind a dead one can lose its place", passed)
 }

@@ -19,6 +19,8 @@ const (
 	maxTurn = time.Minute
 )
 
+var errNeedsFormat7 = fmt.Errorf("%w: to leave takes format 7: run tidewater finalize", ErrInvalid)
+
 type operation string
 
 const (
@@ -27,6 +29,7 @@ const (
 	extend   operation = "extend"
 	release  operation = "release"
 	withdraw operation = "withdraw"
+	leave    operation = "leave"
 )
 
 // request is a command about a lease. It is JSON, so that any language can submit one.
@@ -101,8 +104,8 @@ func (i *integer) UnmarshalJSON(text []byte) error {
 
 func (r request) check() error {
 	switch {
-	case r.Op != acquire && r.Op != renew && r.Op != extend && r.Op != release && r.Op != withdraw:
-		return fmt.Errorf("%w: %.40q is not acquire, renew, extend, release or withdraw", ErrInvalid, r.Op)
+	case r.Op != acquire && r.Op != renew && r.Op != extend && r.Op != release && r.Op != withdraw && r.Op != leave:
+		return fmt.Errorf("%w: %.40q is not acquire, renew, extend, release, withdraw or leave", ErrInvalid, r.Op)
 	case !validName(r.Name):
 		return fmt.Errorf("%w: a name is 1 to %d bytes of UTF-8", ErrInvalid, MaxNameBytes)
 	case r.Op == acquire && !validName(r.Holder):
@@ -111,8 +114,8 @@ func (r request) check() error {
 		return fmt.Errorf("%w: to %s takes the lease's token", ErrInvalid, r.Op)
 	case (r.Op == acquire || r.Op == renew || r.Op == extend) && (r.Millis < 1 || r.Millis > millis(MaxTTL)):
 		return fmt.Errorf("%w: a time to live is from 1 ms to 365 days, not %d ms", ErrInvalid, r.Millis)
-	case (r.ID != "" || r.Op == withdraw || r.TurnMillis > 0) && !validName(r.ID):
-		return fmt.Errorf("%w: an id is 1 to %d bytes of UTF-8, and to wait or to withdraw takes one", ErrInvalid, MaxNameBytes)
+	case (r.ID != "" || r.Op == withdraw || r.Op == leave || r.TurnMillis > 0) && !validName(r.ID):
+		return fmt.Errorf("%w: an id is 1 to %d bytes of UTF-8, and to wait, withdraw or leave takes one", ErrInvalid, MaxNameBytes)
 	case r.TurnMillis > millis(maxTurn):
 		return fmt.Errorf("%w: a turn is a minute at most, not %d ms", ErrInvalid, r.TurnMillis)
 	}

@@ -14,18 +14,22 @@ import (
 // it is just the list of its entries, as in format 2.
 type stored struct {
 	tokens
-	ended
+	ended6
+	Format7  bool     `json:"format7,omitempty"`
+	Ended    ended    `json:"ended,omitzero"`
 	Restores uint64   `json:"restores,omitempty"`
 	Entries  []*entry `json:"leases"`
 }
 
-func (s stored) isJustAList() bool { return s.Last == 0 && len(s.Withdrawn) == 0 && s.Restores == 0 }
+func (s stored) isJustAList() bool {
+	return !s.Format7 && s.Last == 0 && len(s.Withdrawn) == 0 && s.Restores == 0
+}
 
 // MarshalJSON writes the table. Equal tables give equal bytes.
 func (t *Table) MarshalJSON() ([]byte, error) {
 	entries := append([]*entry{}, t.byEnd...)
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Or(cmp.Compare(a.Token, b.Token), cmp.Compare(a.Name, b.Name)) })
-	s := stored{t.tokens, t.ended, t.restores, entries}
+	s := stored{t.tokens, t.ended6, t.format7, t.ended, t.restores, entries}
 	if s.isJustAList() {
 		return json.Marshal(entries)
 	}
@@ -47,7 +51,12 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("not a table of leases: %w", err)
 	}
-	loaded := Table{OnExpire: t.OnExpire, tokens: s.tokens, ended: s.ended, restores: s.Restores, recent: new(changes)}
+	if !s.Ended.isSorted() {
+		return errors.New("not a table of leases: its ended attempts are out of order")
+	}
+	loaded := Table{
+		OnExpire: t.OnExpire, tokens: s.tokens, ended: s.Ended, ended6: s.ended6, format7: s.Format7, restores: s.Restores, recent: new(changes),
+	}
 	for i, e := range s.Entries {
 		if e == nil || !e.held() && len(e.Line) == 0 || slices.Contains(e.Line, nil) || loaded.byName[e.Name] != nil {
 			return fmt.Errorf("not a table of leases: entry %d has no token, or its name comes twice", i+1)
@@ -60,7 +69,7 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 
 // Clone returns a copy that shares nothing with t, and has no OnExpire.
 func (t *Table) Clone() *Table {
-	c := &Table{tokens: t.tokens, ended: t.ended.clone(), restores: t.restores}
+	c := &Table{tokens: t.tokens, ended: t.ended.clone(), ended6: t.ended6.clone(), format7: t.format7, restores: t.restores}
 	for _, e := range t.byEnd {
 		c.add(e.clone())
 	}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/assert"
+	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -53,7 +55,7 @@ type HeldError struct{ Lease Lease }
 func (e *HeldError) Error() string {
 	until := e.Lease.Expires.Format(time.RFC3339Nano)
 	if e.Lease.Token == 0 {
-		return fmt.Sprintf("%q is kept for those who wait in line, or after a restore, until %s at most",
+		return fmt.Sprintf("%q is kept for those who wait in line, or after a restore, until %s",
 			e.Lease.Name, until)
 	}
 	return fmt.Sprintf("%q is held by %q until %s", e.Lease.Name, e.Lease.Holder, until)
@@ -61,7 +63,7 @@ func (e *HeldError) Error() string {
 
 var (
 	// ErrEnded rejects a renewal or a release of a lease that has expired, was released or is from before
-	// a restore, and a Claim that was withdrawn.
+	// a restore, and a Claim whose attempt has ended.
 	ErrEnded = errors.New("the lease has ended")
 	// ErrInvalid rejects a request that is malformed.
 	ErrInvalid = errors.New("invalid lease request")
@@ -77,10 +79,13 @@ type Table struct {
 	// command whose lease time is not before its end. All replicas make the same calls.
 	OnExpire func(Lease)
 
-	byName   map[string]*entry
-	byEnd    queue
-	tokens   tokens
-	ended    ended
+	byName map[string]*entry
+	byEnd  queue
+	tokens tokens
+	ended  ended
+	ended6 ended6
+	// format7 says that a request of that format has come. Every replica sees the first, whatever keys it reads.
+	format7  bool
 	restores uint64   // as of the last command
 	recent   *changes // is no part of the replicated state
 }
@@ -102,54 +107,148 @@ func (t *Table) Apply(command tidewater.Command) error {
 	if command.Time.IsZero() {
 		return fmt.Errorf("%w: the command has no time", ErrInvalid)
 	}
-	e := t.byName[r.Name]
-	switch r.Op {
-	case withdraw:
-		t.ended.noteWithdrawal(r, command)
-	case release:
-		t.ended.noteRelease(r, e, command)
-	default:
+	if !t.format7 && command.Format >= int(stream.Format7) {
+		t.beginFormat7(at)
 	}
-	return t.obey(r, e, command)
+	if !t.format7 {
+		return t.obey6(r, t.byName[r.Name], command)
+	}
+	t.ended.forgetBefore(command.Time.Add(-keptFor))
+	return t.obey(r, t.byName[r.Name], command)
+}
+
+// beginFormat7 keeps every lease and every place in line. The first waiter for a free name gets a whole turn.
+func (t *Table) beginFormat7(at time.Time) {
+	t.format7 = true
+	for _, e := range t.byEnd {
+		e.format7, e.entry6 = true, entry6{}
+		for _, w := range e.Line {
+			w.waiter6 = waiter6{}
+		}
+		if !e.held() {
+			e.beginTurn(at)
+		}
+	}
+	heap.Init(&t.byEnd)
 }
 
 func (t *Table) expire(e *entry) {
 	if !e.held() {
-		t.remove(e) // all who waited have let their turns pass
+		t.remove(e) // nobody has asked for it for long
 		return
 	}
 	expired := e.Lease
-	t.ended.noteExpiry(e)
-	if t.vacate(e, e.end()); t.OnExpire != nil {
+	t.ended6.noteExpiry(e)
+	t.vacate(e, e.end())
+	if t.OnExpire != nil {
 		t.OnExpire(expired)
 	}
 }
 
 // obey takes a request, and its name's entry, which may be nil.
 func (t *Table) obey(r request, e *entry, command tidewater.Command) error {
-	at := leaseTime(command.LeaseTime, command.Time)
-	switch {
-	case r.Op == acquire:
+	switch r.Op {
+	case acquire:
 		return t.acquire(r, e, command)
-	case r.Op == withdraw && e == nil:
+	case withdraw:
+		return t.withdraw(r, e, command)
+	case leave:
+		t.leave(r, e, command)
 		return nil
-	case r.Op == withdraw && e.ID != r.ID:
-		e.leave(r.ID)
-		t.settle(e)
-	case r.Op == release && e != nil && e.Void && e.hasToken(r.Token):
-		t.vacate(e, at) // its holder has stopped, but cannot be told that the lease lasted
-		t.note(change{index: command.Index, name: r.Name})
-		return ErrEnded
-	case r.Op != withdraw && !t.Holds(r.Name, r.Token):
-		return ErrEnded
-	case r.Op == renew || r.Op == extend:
+	case release:
+		return t.release(r, e, command)
+	default:
+		return t.renew(r, e, command)
+	}
+}
+
+func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
+	if err := t.admit(r, e, command.Time); err != nil {
+		return err
+	}
+	if e == nil {
+		e = t.addName(r.Name)
+	}
+	if r.ID != "" && r.ID == e.ID && !e.Void { // asked again, so it extends the lease
+		if r.Holder != e.Holder {
+			return errIDOf(e.Holder)
+		}
 		t.prolong(e, r, command)
 		return nil
-	default:
-		t.vacate(e, at)
+	}
+	before := e.turnState()
+	if e.ask(r, command.LeaseTime) {
+		t.grant(e, r, command)
+		t.prolong(e, r, command)
+		return nil
+	}
+	t.settle(e)
+	if e.turnState() != before {
+		t.note(change{index: command.Index, name: r.Name})
+	}
+	return e.obstacle(e.keptUntil(), command)
+}
+
+func (t *Table) withdraw(r request, e *entry, command tidewater.Command) error {
+	if !e.knows(r.ID) {
+		if err := checkDate(r.ID, command.Time); err != nil {
+			return err
+		}
+	}
+	t.ended.add(r.Name, r.ID)
+	if e == nil {
+		return nil
+	}
+	e.dropID(r.ID)
+	if e.ID == r.ID {
+		t.vacate(e, command.LeaseTime)
+	} else {
+		e.moveUp(command.LeaseTime)
+		t.settle(e)
 	}
 	t.note(change{index: command.Index, name: r.Name})
 	return nil
+}
+
+func (t *Table) leave(r request, e *entry, command tidewater.Command) {
+	if e == nil || e.byID[r.ID] == nil {
+		return
+	}
+	e.byID[r.ID].Away = true
+	e.moveUp(command.LeaseTime)
+	t.settle(e)
+	t.note(change{index: command.Index, name: r.Name})
+}
+
+func (t *Table) release(r request, e *entry, command tidewater.Command) error {
+	if e == nil || !e.hasToken(r.Token) {
+		return ErrEnded
+	}
+	void := e.Void
+	t.vacate(e, leaseTime(command.LeaseTime, command.Time))
+	t.note(change{index: command.Index, name: r.Name})
+	if void { // Its holder has stopped, but cannot be told that the lease lasted.
+		return ErrEnded
+	}
+	return nil
+}
+
+func (t *Table) renew(r request, e *entry, command tidewater.Command) error {
+	if !t.Holds(r.Name, r.Token) {
+		return ErrEnded
+	}
+	t.prolong(e, r, command)
+	return nil
+}
+
+// grant is the one place where a name gets a holder.
+func (t *Table) grant(e *entry, r request, command tidewater.Command) {
+	assert.That(!e.held(), "a name that is held is granted")
+	e.Holder, e.ID, e.Token = r.Holder, r.ID, command.Index
+	e.Freed = time.Time{}
+	if !command.LeaseTime.IsZero() {
+		e.Token, e.Index = t.tokens.draw(command), command.Index
+	}
 }
 
 // noteRestores voids every lease at the first command after a restore.
@@ -163,56 +262,7 @@ func (t *Table) noteRestores(restores uint64) {
 	}
 }
 
-func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
-	switch {
-	case t.ended.has(r):
-		return errAttemptEnded
-	case e == nil:
-		e = &entry{Lease: Lease{Name: r.Name}}
-		t.add(e)
-	case r.ID != "" && r.ID == e.ID && !e.Void: // asked again, so it extends the lease
-		if hasFormat6(command) && r.Holder != e.Holder {
-			return errIDOf(e.Holder)
-		}
-	case !t.queueUp(r, e, command):
-		return &HeldError{e.obstacle(r.ID, command)}
-	default:
-		e.serve(r.ID)
-	}
-	if !e.held() {
-		e.Holder, e.ID, e.Freed, e.Token = r.Holder, r.ID, time.Time{}, command.Index
-		if !command.LeaseTime.IsZero() {
-			e.Token, e.Index = t.tokens.draw(command), command.Index
-		}
-	}
-	t.prolong(e, r, command)
-	return nil
-}
-
-// queueUp reports whether a caller may take a name. If not, it has a place in line, if it wants one.
-func (t *Table) queueUp(r request, e *entry, command tidewater.Command) bool {
-	at := command.LeaseTime
-	e.Format6 = hasFormat6(command)
-	e.hear(r.ID)
-	pressing := e.Format6 && !e.held()
-	moved := pressing && e.dismiss(at)
-	if r.TurnMillis > 0 {
-		e.join(waiter{ID: r.ID, TurnMillis: r.TurnMillis})
-	}
-	if pressing {
-		e.press(r, at)
-	}
-	if e.isFreeFor(r, at) {
-		return true
-	}
-	if t.settle(e); moved {
-		t.note(change{index: command.Index, name: r.Name})
-	}
-	return false
-}
-
 func (t *Table) prolong(e *entry, r request, command tidewater.Command) {
-	e.Format6 = hasFormat6(command)
 	r.setEnd(&e.Lease, command.Time, command.LeaseTime)
 	t.settle(e)
 	t.note(change{index: command.Index, name: r.Name, lease: e.Lease})
@@ -248,7 +298,14 @@ func (t *Table) Get(name string, at time.Time) (Lease, bool) {
 	return Lease{}, false
 }
 
+func (t *Table) addName(name string) *entry {
+	e := &entry{Lease: Lease{Name: name}}
+	t.add(e)
+	return e
+}
+
 func (t *Table) add(e *entry) {
+	e.format7 = t.format7
 	if t.byName == nil {
 		t.byName = map[string]*entry{}
 	}
@@ -261,8 +318,12 @@ func (t *Table) remove(e *entry) {
 	heap.Remove(&t.byEnd, e.place)
 }
 
-// vacate ends an entry's lease.
+// vacate ends an entry's lease, and from format 7 on the attempt that got it.
 func (t *Table) vacate(e *entry, at time.Time) {
+	if t.format7 && mayBeRepeated(e.ID) {
+		t.ended.add(e.Name, e.ID)
+		e.dropID(e.ID)
+	}
 	e.Lease, e.ID, e.Void, e.Freed = Lease{Name: e.Name}, "", false, at
 	t.settle(e)
 }

@@ -26,8 +26,8 @@ type Store[V any] interface {
 	Restore(ctx context.Context, s tidewater.Snapshot, state io.Reader) error
 }
 
-// Advancer is a Store that can move its position without commands. One that reads only some keys needs that. Or else it
-// starts again after the last command of its own, and a trim may have taken what it had passed since.
+// Advancer is a Store that can move its position without commands. [StartStore] demands that of one that reads only
+// some keys. It would start again after the last command of its own, and a trim may have taken what it had passed since.
 type Advancer interface {
 	// Advance stores a later position, before which all is applied. An error ends the replica.
 	Advance(context.Context, tidewater.Position) error
@@ -35,17 +35,18 @@ type Advancer interface {
 
 // StartStore is [Start] for a Store, which goes on from its own position. ctx bounds only the
 // call of Position. After an error of the store, start it again.
-func StartStore[V any](ctx context.Context, store Store[V], config Config) (_ *Replica[V], err error) {
+func StartStore[V any](ctx context.Context, store Store[V], config Config) (*Replica[V], error) {
 	if config.From != (tidewater.Position{}) {
 		return nil, errors.New("a Store has its own position, so leave From empty in the replica's Config")
 	}
-	if config.From, err = store.Position(ctx); err != nil {
+	if _, advances := store.(Advancer); !advances && config.Source != nil && len(config.Source.FromSnapshot(nil).Prefixes()) > 0 {
+		return nil, errors.New("the store reads only some keys, so a trim could pass its position: give it the method Advance of replica.Advancer")
+	}
+	from, err := store.Position(ctx)
+	if err != nil {
 		return nil, fmt.Errorf("reading the store's position: %w", err)
 	}
+	config.From = from
 	freezer, _ := store.(Freezer)
-	r, err := run(store, freezer, config)
-	if _, advances := store.(Advancer); err == nil && !advances && len(r.keys) > 0 {
-		r.config.Logger.Warn("the store reads only some keys and has no Advance method, so a trim can pass its position")
-	}
-	return r, err
+	return run(store, freezer, config)
 }

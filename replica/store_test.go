@@ -8,11 +8,11 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/replica"
 )
@@ -203,28 +203,17 @@ func TestAStoreOfSomeKeysOutlastsATrimThatItHadPassed(t *testing.T) {
 	})
 }
 
-func TestAStoreWithoutAdvanceKeepsThePositionThatItHadPassed(t *testing.T) {
+func TestAStoreOfSomeKeysIsRefusedWithoutAdvance(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, store := newStage(t), struct{ replica.Store[string] }{&database{next: tidewater.From(1)}}
-		s.publish("other", "a")
-		end := s.publish("other", "b")
-		run := func() error {
-			config := replica.Config{Application: "west", Source: s.Subscriber().Keys("west/"), Logger: slog.New(slog.DiscardHandler)}
-			r, err := replica.StartStore(t.Context(), store, config)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer r.Close()
-			return s.await(r, end)
+		_, err := replica.StartStore(t.Context(), store, replica.Config{Source: s.Subscriber().Keys("west/")})
+		if err == nil || !strings.Contains(err.Error(), "Advance") {
+			t.Errorf("with some keys: %v", err)
 		}
-		if err := run(); err != nil {
-			t.Fatal(err)
+		r, err := replica.StartStore(t.Context(), store, replica.Config{Source: s.Subscriber()})
+		if err != nil {
+			t.Fatalf("with all keys: %v", err)
 		}
-		s.trim(end.Index)
-		err := run()
-		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); err != nil && !trimmed {
-			t.Fatal(err)
-		}
-		knownbug.Always(t, "A trim can strand a `Store` that reads some keys and has no `Advance`", err)
+		r.Close()
 	})
 }

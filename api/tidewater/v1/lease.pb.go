@@ -104,8 +104,9 @@ type AcquireRequest struct {
 	Ttl *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// How long to wait in line if the name is taken.
 	Wait *durationpb.Duration `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
-	// Up to 1,024 bytes that are unique to this attempt. The call can then be repeated: it keeps
-	// its place in line, or renews its lease as Renew does. Without one, a call that fails leaves the line.
+	// A fresh UUID of version 7 for each attempt. The call can then be repeated: it keeps its place in line,
+	// or renews its lease as Renew does. Without one, a call that fails leaves the line. Other ids, of up
+	// to 1,024 bytes, work only until 262,144 attempts with such ids have ended.
 	Id            string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

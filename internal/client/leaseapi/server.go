@@ -5,7 +5,6 @@ package leaseapi
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -180,8 +179,8 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	defer t.replica.Close()
 	t.leases = lease.NewClient(forLiveCallers{t.replica}, &t.state.Table)
 
-	// A verdict proves that the table has caught up. This request changes nothing.
-	if err := t.leases.Withdraw(ctx, Application, rand.Text()); errors.Is(err, tidewater.ErrRefused) && publishes {
+	// A verdict proves that the table has caught up. This request changes nothing, since no attempt has its id.
+	if err := t.leases.Withdraw(ctx, Application, "tidewater/start"); errors.Is(err, tidewater.ErrRefused) && publishes {
 		return errors.Join(err, t.publishUpTo(ctx, receiver.Status().GetLastIndex()))
 	} else if err != nil {
 		return err

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -82,7 +81,14 @@ func TestAWaiterWhoDiedLongAgoCostsOneTurnAtMost(t *testing.T) {
 			s.queueDeadWaiter(1)
 			s.queueDeadWaiter(2)
 			time.Sleep(time.Hour)
-			grant, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, Patience: patience})
+			claim := lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, Patience: patience}
+			if s.format == 7 && patience == 0 { // The hour may have been an outage, so the turn counts from this request.
+				if _, err := client.Claim(t.Context(), claim); err == nil {
+					t.Fatal("one who does not wait has passed a waiter by time alone")
+				}
+				time.Sleep(1500 * time.Millisecond)
+			}
+			grant, err := client.Claim(t.Context(), claim)
 			if time.Sleep(2 * time.Second); err != nil || client.Release(t.Context(), grant.Lease) != nil {
 				t.Fatalf("with a patience of %v: %v", patience, err)
 			}
@@ -112,14 +118,14 @@ func TestOtherCommandsAndSnapshotsChangeNoVerdict(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	var ofAllKeys, ofLeases lease.Table
 	var tokens []uint64
-	unseen := []string{`"again"`, `"until"`, `"expired"`, `"released"`}
-	for index, ms := 1, 0; index < 3000; index, ms = index+1, ms+random.IntN(500) {
+	unseen := []string{`"again"`, `"until"`, `"expired"`, `"released"`, `"called"`, `"heard"`, `"undated"`}
+	for index, ms := 1, 0; index < 6000; index, ms = index+1, ms+random.IntN(500) {
 		id := fmt.Sprint(index/40 + random.IntN(8))
 		data := []string{"other", "other", wait(id), wait(id), wait(id)}[random.IntN(5)]
 		if len(tokens) > 0 && random.IntN(50) == 0 {
 			data = []string{withdraw(id), fmt.Sprintf(`{"lease":"release","name":"a","token":%d}`, tokens[len(tokens)-1])}[random.IntN(2)]
 		}
-		command := tidewater.Command{Index: uint64(index), Time: at(ms), LeaseTime: at(ms), Data: []byte(data), Format: min(5+index/300, 6)}
+		command := tidewater.Command{Index: uint64(index), Time: at(ms), LeaseTime: at(ms), Data: []byte(data), Format: min(5+index/300, 6+index/3000)}
 		verdict := ofAllKeys.Apply(command)
 		if data == "other" {
 			continue
@@ -253,7 +259,7 @@ func TestAttemptsThatWaitAsLongAsATurnKeepNoNameFromTheNext(t *testing.T) {
 }
 
 func TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter(t *testing.T) {
-	simulate(t, func(t *testing.T, s *simulated, _ *lease.Client) {
+	simulateIn(t, 7, func(t *testing.T, s *simulated, _ *lease.Client) {
 		s.queueDeadWaiter(1)
 		s.queueDeadWaiter(2)
 		time.Sleep(time.Hour)
@@ -266,10 +272,8 @@ func TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter(t *testing.T) {
 		})
 		synctest.Wait()
 		late := lease.NewClient(outage{s, from, from.Add(8 * time.Second)}, &s.table)
-		var passed error
 		if grant, err := late.Claim(t.Context(), lease.Claim{Name: "route", Holder: "late", TTL: time.Hour, ID: "late", Patience: 2 * time.Second}); err == nil {
-			passed = fmt.Errorf("%s came first", grant.Holder)
+			t.Errorf("%s came first", grant.Holder)
 		}
-		knownbug.Always(t, "After an outage, an attempt whose wait has ended can pass earlier waiters", passed)
 	})
 }

@@ -1,0 +1,128 @@
+package lease
+
+// Who gets a free name, from format 7 on. It goes to the first in line and to nobody else, and a place ends only by a
+// grant, by its caller's word, or by silence through a roll call.
+//
+// A turn begins when the name is free, and the first waiter takes it by asking again. If that has not happened after
+// callAfter, the next request begins a roll call, which all waiters answer. Those at the front who stay silent through it
+// go together, so any number of dead cost one turn. Time alone begins no roll call and ends none, since the cores may
+// have committed nothing in it: a waiter is silent only if others got through both before and after.
+
+import (
+	"slices"
+	"time"
+)
+
+// callAfter is how long the first waiter has before the others are troubled. It is part of its turn.
+const callAfter = 500 * time.Millisecond
+
+// ask takes a request for the name, and reports whether to grant it. If not, its caller has a place, if it wants one.
+func (e *entry) ask(r request, at time.Time) (granted bool) {
+	if r.TurnMillis > 0 {
+		e.attend(r)
+	}
+	if e.held() {
+		return false
+	}
+	w := e.byID[r.ID]
+	if w != nil {
+		w.Heard = true
+	}
+	e.moveUp(at)
+	if len(e.Line) > 0 && e.Line[0] != w {
+		return false
+	}
+	e.dropID(r.ID)
+	e.beginTurn(time.Time{})
+	return true
+}
+
+// attend has a caller wait in its own place, or else in the last. One who is away makes room in a full line.
+func (e *entry) attend(r request) {
+	if w := e.byID[r.ID]; w != nil {
+		w.Away = false
+		return
+	}
+	if len(e.Line) == MaxWaiters {
+		if i := slices.IndexFunc(e.Line, func(w *waiter) bool { return w.Away }); i >= 0 {
+			e.drop(i, i+1)
+		}
+	}
+	if e.hasRoomFor(r.ID) {
+		e.join(waiter{ID: r.ID, TurnMillis: r.TurnMillis})
+	}
+}
+
+// moveUp follows each request that changes the line. It drops those at the front who have missed their turn.
+func (e *entry) moveUp(at time.Time) {
+	if e.held() {
+		return
+	}
+	gone := 0
+	for gone < len(e.Line) && e.hasMissed(e.Line[gone], at) {
+		gone++
+	}
+	e.drop(0, gone)
+	switch {
+	case len(e.Line) == 0:
+	case e.Line[0].Heard: // It asked when it was not yet the first, and may have died since.
+		e.beginTurn(at)
+	case e.Called.IsZero() && !at.Before(e.Freed.Add(callAfter)):
+		e.Called = at
+	}
+}
+
+func (e *entry) hasMissed(w *waiter, at time.Time) bool {
+	return w.Away || !w.Heard && !e.Called.IsZero() && !at.Before(e.answerBy(w))
+}
+
+func (e *entry) beginTurn(at time.Time) {
+	e.Freed, e.Called = at, time.Time{}
+	for _, w := range e.Line {
+		w.Heard = false
+	}
+}
+
+// answerBy returns the lease time until which a silent waiter keeps its place, if the roll call has begun or begins on time.
+func (e *entry) answerBy(w *waiter) time.Time {
+	called := latest(e.Called, e.Freed.Add(callAfter))
+	return called.Add(max(time.Duration(w.TurnMillis)*time.Millisecond-callAfter, 0))
+}
+
+// asksAt returns the lease time at which a waiter should ask next, if nothing changes. One without a place is nil.
+func (e *entry) asksAt(w *waiter) time.Time {
+	first := e.firstWhere(isPresent)
+	switch {
+	case w == first:
+		return e.freeFrom()
+	case e.held() || e.Called.IsZero() || w != nil && !w.Heard:
+		return e.freeFrom().Add(callAfter)
+	case w == e.firstWhere(hasAnswered):
+		return e.answerBy(e.Line[0])
+	}
+	return e.answerBy(e.Line[0]).Add(callAfter) // in case that one has died too
+}
+
+func isPresent(w *waiter) bool { return !w.Away }
+
+func hasAnswered(w *waiter) bool { return w.Heard && !w.Away }
+
+func (e *entry) firstWhere(is func(*waiter) bool) *waiter {
+	if i := slices.IndexFunc(e.Line, is); i >= 0 {
+		return e.Line[i]
+	}
+	return nil
+}
+
+// turnState is all that a refused request can change of when the others should ask.
+type turnState struct {
+	first, firstAnswered *waiter
+	freed, called        int64
+}
+
+func (e *entry) turnState() turnState {
+	if e.held() { // A waiter who comes back is ahead of the one that was first, who then asks once in vain.
+		return turnState{}
+	}
+	return turnState{e.firstWhere(isPresent), e.firstWhere(hasAnswered), e.Freed.UnixMicro(), e.Called.UnixMicro()}
+}
