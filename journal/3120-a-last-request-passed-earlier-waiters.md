@@ -14,7 +14,7 @@ wait, or had been silent under notice for three quarters of their turn. On real 
 **What an independent test of it found,** by a model:
 
 - Beside a caller who hangs up after 3 s and retries with fresh ids, a sound caller with waits of 4 s got 0 of 12 names in 90 s. Without the fix it got all.
-- On a grid of 50 such pairs, 32 starved with the fix and 23 without. So [that open bug](../docs/known-issues.md#calls-that-end-before-their-wait-can-keep-a-free-name-from-each-other) harms sound callers too. Waits of 7 s never starved.
+- On a grid of 50 such pairs, 32 starved with the fix and 23 without. So [that open bug](4250-a-free-name-goes-to-the-first-waiter.md) harms sound callers too. Waits of 7 s never starved.
 - After two slow verdicts, a wait of 2.5 s still passed earlier waiters, in 4 runs of 6.
 
 **Decision.** The tester advised taking it, since it ends most of a wrong answer. It was left out: the old bug costs one waiter one turn, after an outage, and the
