@@ -73,23 +73,6 @@ type table struct {
 	calls sync.WaitGroup
 }
 
-// state publishes without holding up verdicts.
-type state struct {
-	lease.Table
-	// restored is set once a snapshot is loaded.
-	restored atomic.Bool
-}
-
-func (s *state) Restore(r io.Reader) error {
-	err := s.Table.Restore(r)
-	if err == nil {
-		s.restored.Store(true)
-	}
-	return err
-}
-
-func (s *state) Freeze() func(io.Writer) error { return s.Clone().Snapshot }
-
 var (
 	errStarting     = errors.New("the table of leases is being loaded")
 	errUnpublished  = errors.New("no table of leases is published yet, and these credentials may not publish one: start a receiver with credentials from \"tidewater issue client NAME --publish " + Application + "\"")
@@ -195,6 +178,9 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	var watching sync.WaitGroup
 	watching.Go(func() { s.watchCores(ctx, credentials) })
 	watching.Go(func() { discard(t.awaitRestore(ctx)) })
+	if publishes {
+		watching.Go(func() { t.limitBacklog(ctx, s.config.Logger) })
+	}
 	defer watching.Wait()
 	defer discard(nil)
 	err = s.serve(ctx, t, receiver, func() bool { return credentials.Self().MayPublish(Application) != publishes })
