@@ -47,7 +47,10 @@ func TestTheTableIsPublishedEarlyOnlyAfterManyBytes(t *testing.T) {
 				published = s.Index
 				return errors.ErrUnsupported
 			})
-			for range reader.Subscribe(ctx, tidewater.From(1)) {
+			for _, err := range reader.Subscribe(ctx, tidewater.From(1)) {
+				if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+					t.Fatal(err)
+				}
 				break
 			}
 			if published != step.published {
