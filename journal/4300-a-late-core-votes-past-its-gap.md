@@ -69,3 +69,30 @@ claim would hold up the recovery for ever. So a core that is not sure gives up i
 majority is whole, too few are sure, and none has applied, parked or accepted its way to the next mark. With three bad disks or fewer that
 cannot be, since the answers are later than the decisions. The new branch then tells readers, as after any such rollback.
 It also gives the gap up if a later branch begins within it, which takes a blackout in which its disk counted as lost.
+
+## Restores
+
+A restore took its last commands from the one disk with the longest run of accepts. With a gap, no disk may have that run. It now
+joins the folders slot by slot, and checks the run against their marks. A folder whose votes it does not reach is in doubt, so
+the operator is asked. A backup does not carry parked slots, since nothing can apply them without the gap: it asks, and
+keeps the doubt.
+
+## The pause, step by step
+
+Simulated, with seven cores in three regions and a link of three streams. Each line adds to the one before.
+
+| change | case | before | after |
+|---|---|---|---|
+| Votes past the gap | Two return after 22 s, as two or three others are lost | about 7 s, by the arithmetic | 0.55 to 0.57 s |
+| The same, across changes of the roles | One was set aside, and returns as three are lost | 6.7 to 7.0 s | 0.37 to 0.95 s |
+| No doubt about a leader that fell silent before the comeback | The same, with the leader among the three; four runs | 0.41 to 0.96 s | 0.41 to 0.64 s |
+| That doubt lasts 125 ms at most if commits need late cores | Three are lost a second after two return; eight seeds | 0.64 to 0.92 s | 0.37 to 0.40 s |
+
+The first three include 250 ms in which fewer than four cores are in touch. So most of what was left was the takeover. It waits
+while a comeback may have filled the leader's lines, and slow disks lengthen that wait.
+
+**Tried and dropped:** closing the cursor's window while the vote waits for batches. In one trace the blocks had held the first vote up for
+290 ms. Over 16 runs it changed the pause by 0 to 10 ms in most, and by 65 and 125 ms in two.
+
+**A wrong guess about the tests.** 240 fault seeds passed while a slip in decoding made every core with a gap refuse every change of the list. That
+is safe, and the runs end with all gaps closed. Only the timed scene with a core set aside showed it.

@@ -242,7 +242,11 @@ func (t *Tuner) complaintsStand(v *paxos.View, o paxos.Opinion) bool {
 	silentBefore := t.comeback.since-v.Peers[owner].HeardAt > t.lastDetail.patience
 	flooded := t.comeback.underWay(v.Now) && nextDoor == 0 && !silentBefore
 	doubtful := won && (content || v.Me().Opinion.Late || flooded)
-	return !doubtful || v.Now-t.takeovers.backedAt > t.allowance(t.lastDetail)
+	wait := t.allowance(t.lastDetail)
+	if v.Missed() != 0 { // Several cores are silent, and the late ones can vote only under a leader.
+		wait = min(wait, standsFor)
+	}
+	return !doubtful || v.Now-t.takeovers.backedAt > wait
 }
 
 // complainers returns the cores that are still heard, and want the current ballot to end.
