@@ -116,8 +116,8 @@ func (l *Log) park(r record.Park) error {
 		return l.distrustUnlessFull(err)
 	}
 	l.mu.Lock()
-	others := slices.DeleteFunc(l.parked, func(p parkedFile) bool { return p.name() == file.name() }) // as left by a crash
-	l.parked = append(others, file)
+	l.parked = slices.DeleteFunc(l.parked, func(p parkedFile) bool { return p.name() == file.name() }) // as left by a crash
+	l.parked = append(l.parked, file)
 	l.mu.Unlock()
 	l.w.addGap(gapItem{gap: r.Gap, after: r.Parked.After.Slot, last: file.last})
 	return nil
