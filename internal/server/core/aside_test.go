@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"testing"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -10,6 +11,33 @@ import (
 
 func TestACoreThatWasSetAsideStandsInForARegion(t *testing.T) {
 	virtual.Test(t, testACoreThatWasSetAsideStandsInForARegion)
+}
+
+func TestARegionOutlastsAPowerCutWhileAnotherCoresDiskHangs(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 7)
+		syncs := &virtual.Gate{}
+		c.restartOn(6, heldDisk(c.disks[6], syncs))
+		syncs.Shut()
+		defer syncs.Open()
+		c.submit(c.dial(), 10, 10)
+		time.Sleep(40 * time.Second)
+
+		c.stop(0, 1, 2)
+		for i := range 3 {
+			c.disks[i].PowerCut()
+			c.start(i)
+		}
+		for i := range 6 {
+			c.awaitReady(i)
+		}
+		c.submit(c.dial(), 10, 10)
+		c.check(0, 1)
+
+		syncs.Open()
+		c.await(0, "the core is back", func(s *v1.NodeStatus) bool { return s.GetAgreement().GetCores()[6].GetRole() == string(facts.Voter) })
+		c.check(6, 1)
+	})
 }
 
 func testACoreThatWasSetAsideStandsInForARegion(t *testing.T) {

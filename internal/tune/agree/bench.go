@@ -15,7 +15,7 @@ const (
 	leastAbsence, mostAbsence = 2 * stream.Promise, 15 * stream.Promise
 )
 
-// longAbsence returns the silence after which a core is set aside.
+// longAbsence returns the absence after which a core is set aside.
 func (t *Tuner) longAbsence() time.Duration {
 	return min(max(absenceCommits*(t.lastDetail.majorityTrip+t.sync.Quantile(0.5)), leastAbsence), mostAbsence)
 }
@@ -24,8 +24,10 @@ func (t *Tuner) longAbsence() time.Duration {
 // The price is that those together cannot commit should all the others die. So it is paid only while that core
 // has long been the only one away, and it ends as soon as that core can vote or one of the witnesses is absent or impaired.
 func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
-	away := v.Counted() &^ w.voters
-	absent := away.Where(func(c record.Core) bool { return c != v.Self && v.Now-v.Peers[c].HeardAt > outage })
+	// A core whose disk hangs or is full still talks, but can store no vote, and no answer to a core that has rebooted.
+	hung := v.Counted().Where(func(c record.Core) bool { return v.Peers[c].Hung })
+	away := v.Counted()&^w.voters | hung
+	absent := hung | away.Where(func(c record.Core) bool { return c != v.Self && v.Now-v.Peers[c].HeardAt > outage })
 	overdue := (w.voters & v.Witnesses()).Where(func(c record.Core) bool { return t.votes[c].overdue(v, c) })
 	if absent.Len() != 1 || overdue != 0 {
 		t.loneSince = v.Now
@@ -35,7 +37,7 @@ func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
 	case v.Aside != 0 && (absent|impaired|overdue)&v.Witnesses() == 0:
 		return v.Aside & away, v.Covered
 	case away == absent && v.Now-t.loneSince > t.longAbsence():
-		if region := w.region(v.Counted()); region != 0 && impaired&^region == 0 {
+		if region := w.region(v.Counted(), w.voters&^absent); region != 0 && impaired&^region == 0 {
 			return absent, region
 		}
 	}
@@ -58,14 +60,14 @@ func (w *voteWatch) overdue(v *paxos.View, c record.Core) bool {
 
 // region returns the voters that are likely to lose power together, if that would leave too few to vouch for them
 // and the rest are not as likely to die together. Where round trips show no sites, it is the first of the members.
-func (w *ways) region(members paxos.Set) paxos.Set {
+func (w *ways) region(members, voters paxos.Set) paxos.Set {
 	size := (members.Len() - 1) / 2
-	if w.voters.Len()-size < paxos.MinWitnesses {
+	if voters.Len()-size < paxos.MinWitnesses {
 		return 0
 	}
 	sited := false
-	for site := (w.voters - 1) & w.voters; site != 0; site = (site - 1) & w.voters {
-		rest := w.voters &^ site
+	for site := (voters - 1) & voters; site != 0; site = (site - 1) & voters {
+		rest := voters &^ site
 		_, width := w.span(site, site)
 		if gap, _ := w.span(site, rest); site.Len() < 2 || !besides(width, gap) {
 			continue
@@ -76,7 +78,7 @@ func (w *ways) region(members paxos.Set) paxos.Set {
 		sited = true
 	}
 	first := members.Where(func(c record.Core) bool { return (members & (paxos.Only(c) - 1)).Len() < size })
-	if sited || first&^w.voters != 0 {
+	if sited || first&^voters != 0 {
 		return 0
 	}
 	return first
