@@ -23,7 +23,7 @@ func TestSparesAtNewAddressesEndABlackout(t *testing.T) {
 		s.stop(missing...)
 		s.start(present...)
 		s.awaitStatus("the cores say what to do", func(r report) bool {
-			advice := "reconnect central-2, west-1, west-2. For one that cannot return, run 'tidewater cores replace"
+			advice := "reconnect central-2, west-1, west-2. For one that cannot return, run 'tidewater cores declare-lost"
 			return r.count(health.Recovering) == len(present) && strings.Contains(strings.Join(r.Problems, "\n"), advice)
 		})
 		for i, core := range slices.Backward(missing) {
@@ -64,4 +64,24 @@ func (s *site) startSpare(machine, core string) {
 	config, _, _ := strings.Cut(s.read(s.path(machine, "tidewater.yaml")), "listen: ")
 	s.check(os.WriteFile(s.path(machine, "tidewater.yaml"), []byte(config), 0o600))
 	s.start(machine)
+}
+
+func TestOneCommandEndsABlackoutWithADeadCore(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
+	s := newSite(t)
+	s.bringUp()
+	s.underLoad(func() {
+		s.powerOff(cores...)
+		s.start(cores[:6]...)
+		s.awaitStatus("the six wait", func(r report) bool { return r.count(health.Recovering) == 6 })
+		const line = "tidewater cores declare-lost west-2"
+		if out, err := s.try(adminMachine, line); err == nil || !strings.Contains(out+err.Error(), "more than 2 of the other disks") {
+			t.Fatalf("unasked, the command gives %q, %v", out, err)
+		}
+		_, err := s.try(adminMachine, line+" --yes")
+		s.check(err)
+		s.awaitStatus("the six commit", func(r report) bool { return r.Voting == 6 && r.Leader != "" })
+		s.follow(adminMachine, "tidewater cores remove west-2")
+		s.awaitVoting(6)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -19,6 +20,8 @@ type coresCommand struct {
 	Remove  removeCoreCommand  `cmd:"" help:"Remove a core, running or not, and revoke its credentials."`
 	Move    moveCoreCommand    `cmd:"" help:"Give a stopped core another address."`
 	Replace replaceCoreCommand `cmd:"" help:"Issue the credentials of a spare for a core, at any address. Once it runs, they revoke the former machine's. It needs no running core, so it also ends a blackout."`
+
+	DeclareLost declareLostCommand `cmd:"" help:"End a blackout that waits for a core which cannot return. It revokes that machine, and gives up its disk."`
 }
 
 func (f clusterFlags) changer(ctx context.Context) (*admin.Changer, *identity.Credentials, error) {
@@ -41,22 +44,36 @@ type ownerFlags struct {
 
 // open also returns a name as the authority's folder spells it.
 func (f ownerFlags) open(ctx context.Context, name string) (*admin.Changer, *admin.Folder, string, error) {
-	if f.Authority = cmp.Or(f.Dir, f.Authority); f.Authority == "" {
-		return nil, nil, "", errors.New("give --authority")
-	}
-	folder, err := admin.OpenFolder(f.Authority)
-	if err != nil {
-		return nil, nil, "", err
-	}
-	names, err := folder.Spelled([]string{name})
+	folder, names, err := f.folder([]string{name})
 	if err != nil {
 		return nil, nil, "", err
 	}
 	changer, credentials, err := f.changer(ctx)
-	if err == nil && credentials.Cluster() != folder.Cluster() {
-		err = fmt.Errorf("%s is the authority of %s, and the credentials are of %s", f.Authority, folder.Cluster(), credentials.Cluster())
+	if err == nil {
+		err = f.checkOwner(folder, credentials)
 	}
 	return changer, folder, names[0], err
+}
+
+// folder also returns some names as it spells them.
+func (f ownerFlags) folder(names []string) (*admin.Folder, []string, error) {
+	dir := cmp.Or(f.Dir, f.Authority)
+	if dir == "" {
+		return nil, nil, errors.New("give --authority")
+	}
+	folder, err := admin.OpenFolder(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	names, err = folder.Spelled(names)
+	return folder, names, err
+}
+
+func (f ownerFlags) checkOwner(folder *admin.Folder, credentials *identity.Credentials) error {
+	if credentials.Cluster() == folder.Cluster() {
+		return nil
+	}
+	return fmt.Errorf("%s is the authority of %s, and the credentials are of %s", cmp.Or(f.Dir, f.Authority), folder.Cluster(), credentials.Cluster())
 }
 
 // address is an argument that is one host:port.
@@ -208,5 +225,34 @@ func (c *replaceCoreCommand) Run(context.Context) error {
 	fmt.Printf("start the spare for %s at %s with an empty data folder and %s. Every core that hears of it shuts the former machine out.\n"+
 		"A spare counts as a lost disk until it votes, so replace fewer than half of the cores at once.\n",
 		name, c.Address[0], folder.CredentialsFile(name))
+	return nil
+}
+
+type declareLostCommand struct {
+	ownerFlags
+	Names []string `arg:"" name:"name" help:"The cores that cannot return."`
+	Yes   bool     `help:"Do not ask." noconfig:""`
+}
+
+func (c *declareLostCommand) Run(ctx context.Context) error {
+	folder, names, err := c.folder(c.Names)
+	if err != nil {
+		return err
+	}
+	cluster, client, err := c.adminClient()
+	if err != nil {
+		return err
+	}
+	if len(cluster.cores) == 0 {
+		return errors.New("give --cores")
+	}
+	if err := c.checkOwner(folder, client.Credentials); err != nil {
+		return err
+	}
+	err = client.DeclareLost(ctx, folder, cluster.cores, names, func(risk string) error { return confirm(ctx, risk, c.Yes) })
+	if err != nil {
+		return err
+	}
+	fmt.Printf("the cores go on without %s. Start a spare for each with 'tidewater cores replace', or remove it\n", strings.Join(names, ", "))
 	return nil
 }

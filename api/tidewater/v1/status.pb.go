@@ -1205,8 +1205,10 @@ type CorePeer struct {
 	// The commands that this core has from before an upgrade, and most cores had deleted: the first, and the one after the last.
 	LeftoverFirstIndex uint64 `protobuf:"varint,10,opt,name=leftover_first_index,json=leftoverFirstIndex,proto3" json:"leftover_first_index,omitempty"`
 	LeftoverNextIndex  uint64 `protobuf:"varint,11,opt,name=leftover_next_index,json=leftoverNextIndex,proto3" json:"leftover_next_index,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whether the authority has declared its disk lost, and no spare has taken its place.
+	DiskLost      bool `protobuf:"varint,12,opt,name=disk_lost,json=diskLost,proto3" json:"disk_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CorePeer) Reset() {
@@ -1293,6 +1295,13 @@ func (x *CorePeer) GetLeftoverNextIndex() uint64 {
 		return x.LeftoverNextIndex
 	}
 	return 0
+}
+
+func (x *CorePeer) GetDiskLost() bool {
+	if x != nil {
+		return x.DiskLost
+	}
+	return false
 }
 
 // Neighbor is one gossip link.
@@ -1765,7 +1774,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x0fretention_notes\x183 \x03(\tR\x0eretentionNotes\x121\n" +
 	"\barchives\x184 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\x12.\n" +
 	"\x13writers_read_format\x185 \x01(\rR\x11writersReadFormat\x12\x14\n" +
-	"\x05whole\x18F \x01(\bR\x05whole\"\x90\x02\n" +
+	"\x05whole\x18F \x01(\bR\x05whole\"\xad\x02\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1775,7 +1784,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x04role\x18\x06 \x01(\tR\x04role\x120\n" +
 	"\x14leftover_first_index\x18\n" +
 	" \x01(\x04R\x12leftoverFirstIndex\x12.\n" +
-	"\x13leftover_next_index\x18\v \x01(\x04R\x11leftoverNextIndex\"\xc1\x01\n" +
+	"\x13leftover_next_index\x18\v \x01(\x04R\x11leftoverNextIndex\x12\x1b\n" +
+	"\tdisk_lost\x18\f \x01(\bR\bdiskLost\"\xc1\x01\n" +
 	"\bNeighbor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12,\n" +

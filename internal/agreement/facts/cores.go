@@ -83,7 +83,7 @@ func (c *Cores) Holds(place record.Core, ticket uint64) bool {
 func (c Cores) With(spares record.Spares) Cores {
 	for place, spare := range spares {
 		seat := &c.Seats[place]
-		if seat.Role != "" && spare.Replaces(seat.Ticket, seat.Since) {
+		if seat.Role != "" && spare.Replaces(seat.Ticket, seat.Since) && !spare.Lost() {
 			seat.Address, seat.Since = spare.Address, spare.Since
 		}
 	}

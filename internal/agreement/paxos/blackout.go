@@ -33,7 +33,7 @@ func (n *Node) drawBranch() {
 // keepProven applies what all cores' ledgers prove decided, and reports whether that is on disk.
 // It comes before drawBranch, whose ballot spoils the proof.
 func (n *Node) keepProven() bool {
-	if n.absorbed(n.view.Others()) != n.view.Others() {
+	if others := n.othersAsked(); n.absorbed(others) != others {
 		return false
 	}
 	generation := n.members.applied.Generation
@@ -54,7 +54,7 @@ func (n *Node) proven() []record.Accept {
 	n.ledgers[n.view.Self] = n.ownLedger()
 	defer func() { n.ledgers[n.view.Self] = nil }()
 	last, holders := n.me.Applied, map[uint64]Set{}
-	for c := range n.view.All.All() {
+	for c := range n.Asked().All() {
 		l := n.ledgers[c].Ledger
 		for _, a := range l.Accepts {
 			if a.Ballot == n.me.Ballot && (l.Unsynced == 0 || a.Slot < l.Unsynced) {
@@ -65,7 +65,7 @@ func (n *Node) proven() []record.Accept {
 			}
 		}
 	}
-	values := n.highestAccepts(n.view.All)[:last-n.me.Applied]
+	values := n.highestAccepts(n.Asked())[:last-n.me.Applied]
 	for i := range values {
 		if values[i].Ballot.Round == 0 {
 			return values[:i]
@@ -112,7 +112,7 @@ func (n *Node) moveToBranch(accepts []record.Accept) bool {
 	if !slices.ContainsFunc(open, func(a record.Accept) bool { return a.Value.Branch < n.me.Branch }) {
 		return true
 	}
-	if answered != n.view.All {
+	if answered != n.Asked() {
 		return false
 	}
 	for i := range open {

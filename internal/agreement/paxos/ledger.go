@@ -96,7 +96,7 @@ func (n *Node) holdLedger(s *Status) {
 
 // answered returns the cores whose held ledgers answer this core.
 func (n *Node) answered() Set {
-	return n.view.All.Where(func(c record.Core) bool { return n.ledgers[c] != nil && n.answers(n.ledgers[c].Status) })
+	return n.Asked().Where(func(c record.Core) bool { return n.ledgers[c] != nil && n.answers(n.ledgers[c].Status) })
 }
 
 // absorbed returns those of the cores whose held ledgers this core absorbs.

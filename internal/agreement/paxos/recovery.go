@@ -50,7 +50,7 @@ func (n *Node) judge(cores Set) Recovery {
 		r.Witnesses = roles.witnesses
 		r.SureSuffice = r.SureSuffice || r.Witnesses&^r.Sure == 0
 	}
-	r.Enough = r.SureSuffice || cores == n.view.Others() && (r.Whole&roles.members()).Len() >= roles.majority()
+	r.Enough = r.SureSuffice || cores == n.othersAsked() && (r.Whole&roles.members()).Len() >= roles.majority()
 	return r
 }
 

@@ -15,6 +15,10 @@ package paxos
 //
 // The authority also revokes the former credentials. That keeps the machine from signing and from connecting,
 // but agreement does not rest on it: revocations spread apart from statuses, and are no part of the log's proof.
+//
+// The authority may also declare a disk lost, which is a spare without a machine. Until a spare has recovered, its ledger
+// is empty, not sure and not whole, and its promises bind nobody. So every core knows what that one would answer, and
+// nobody waits for it. The fence is the same, since a core must know the Since before it does without that ledger.
 
 import (
 	"errors"
@@ -23,11 +27,24 @@ import (
 )
 
 // ErrReplaced ends a machine whose core a spare runs.
-var ErrReplaced = errors.New("a spare has replaced this machine, which must stay off; " +
+var ErrReplaced = errors.New("a spare has replaced this machine, or its disk was declared lost, so it must stay off; " +
 	"to run the core here, use 'tidewater cores replace' with this address, and install the new credentials")
 
 // Spares returns those that this core has heard of.
 func (n *Node) Spares() record.Spares { return n.me.Spares }
+
+// LostDisks returns the cores whose disks are declared lost, and for which no spare has been heard of since.
+func (n *Node) LostDisks() Set {
+	return n.view.Others().Where(func(c record.Core) bool {
+		spare := n.me.Spares[c]
+		return spare.Lost() && n.members.known.Holds(c, spare.Ticket)
+	})
+}
+
+// Asked returns the cores that must all answer after a blackout, this one included.
+func (n *Node) Asked() Set { return n.view.All &^ n.LostDisks() }
+
+func (n *Node) othersAsked() Set { return n.Asked() &^ Only(n.view.Self) }
 
 // Admits reports whether a machine runs the core that the latest list has in a place. since is 0 unless it is a spare.
 func (n *Node) Admits(place record.Core, ticket, since uint64) bool {

@@ -8,9 +8,13 @@ type Spare struct {
 	// Ticket is that of the core's seat.
 	Ticket uint64
 	// Since is the authority's time in Unix nanoseconds. It only orders the spares of a place.
-	Since   uint64
+	Since uint64
+	// Address is empty if no machine is to run the core: its disk is declared lost.
 	Address string
 }
+
+// Lost reports whether s only declares a disk lost.
+func (s Spare) Lost() bool { return s.Since != 0 && s.Address == "" }
 
 // Spares has the latest Spare of each place.
 type Spares [MaxCores]Spare

@@ -16,6 +16,11 @@ func (f *Folder) Replace(request identity.Request, address string) error {
 	if err := CheckCoreAddress(address); err != nil {
 		return err
 	}
+	return f.issueSpare(request, address)
+}
+
+// issueSpare is Replace for any address, and for none.
+func (f *Folder) issueSpare(request identity.Request, address string) error {
 	if !f.issuedCore(request.Name) {
 		return fmt.Errorf("%s is none of the founders %v, and %s is not the file of an added core; "+
 			"if that was taken out, put it back", request.Name, f.CoreNames(), f.CredentialsFile(request.Name))

@@ -29,7 +29,9 @@ func (c *Core) mountCoreList() {
 func (c coreList) ListCores(ctx context.Context, _ *connect.Request[v1.ListCoresRequest]) (*connect.Response[v1.ListCoresResponse], error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.meetSpare(rpc.Caller(ctx))
+	if err := c.meetSpare(rpc.Caller(ctx)); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
 	s, stage := c.currentSeats(), c.machine.Founding().Stage
 	if s.Generation == 0 && stage == record.Blank {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this core has an empty log, and has not been told the list of cores"))

@@ -223,6 +223,9 @@ func checkConfig(config Config) error {
 	if self := credentials.Self(); self.Role != identity.Core {
 		return fmt.Errorf("the credentials of %s are for the role %s, not for a core", self.Name, self.Role)
 	}
+	if credentials.Self().Spare.Lost() {
+		return errLostFile
+	}
 	return transport.CheckAddresses(config.Cores)
 }
 

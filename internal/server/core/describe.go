@@ -47,6 +47,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 			Name: c.name(p), Address: list.Seats[p].Address, Role: string(list.Seats[p].Role),
 			Connected:        c.inTouchWith(p),
 			RoundTripSeconds: v.Me().Opinion.RoundTrip[p].Seconds(),
+			DiskLost:         c.machine.LostDisks().Has(p),
 		}
 		peer.LeftoverFirstIndex, peer.LeftoverNextIndex = keeps[p].Leftover.First, keeps[p].Leftover.Next
 		if !peer.Connected && p != c.self {
@@ -58,6 +59,10 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	}
 	if strangers := c.machine.Strangers(); strangers != 0 {
 		status.Warnings = append(status.Warnings, c.strangersText(strangers))
+	}
+	if lost := c.machine.LostDisks(); lost != 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is declared lost; "+
+			"start a spare with 'tidewater cores replace', or run 'tidewater cores remove'", c.list(lost)))
 	}
 	if s.space.damaged > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d damaged blocks wait for copies from other cores; check the disk", s.space.damaged))

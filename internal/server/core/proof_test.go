@@ -195,7 +195,7 @@ func testStatusNamesTheCoreThatTheFirstLeaderAfterABlackoutLacks(t *testing.T) {
 	c.start(0)
 	c.start(1)
 	for i := range 2 {
-		c.awaitWaiting(i, "the first leader after a blackout must hear from all cores; start or reconnect core-3. For one that cannot return, run 'tidewater cores replace")
+		c.awaitWaiting(i, "the first leader after a blackout must hear from all cores; start or reconnect core-3. For one that cannot return, run 'tidewater cores declare-lost")
 	}
 	c.start(2)
 	c.advance()

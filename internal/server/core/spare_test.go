@@ -139,7 +139,7 @@ func TestThreeSparesAtNewAddressesEndABlackout(t *testing.T) {
 					s.boot(0, 2, 3, 5)
 				} else {
 					s.boot(0, 2, 3, 5)
-					s.awaitWaiting(0, "reconnect core-2, core-5, core-7. For one that cannot return, run 'tidewater cores replace")
+					s.awaitWaiting(0, "reconnect core-2, core-5, core-7. For one that cannot return, run 'tidewater cores declare-lost")
 					s.boot(1, 4, 6)
 				}
 				s.goOn()

@@ -23,9 +23,6 @@ const (
 	logAfter = stream.Promise
 )
 
-const spareAdvice = "For one that cannot return, run 'tidewater cores replace NAME HOST:PORT' at the authority, " +
-	"and start a spare there with that file and an empty data folder"
-
 // standing is what the core last concluded about itself.
 type standing struct {
 	// aloneAt is when it last heard no majority, and inTouchAt when it last had one.
@@ -129,9 +126,9 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return whyJoining(v)
 	case v.Now-c.standing.inTouchAt > lostFor || c.standing.inTouchAt == 0:
 		return c.whyNoQuorum(v)
-	case c.machine.AfterBlackout() && v.Me().Opinion.Gone != 0 && !v.Deciding() && !c.machine.Transferring():
+	case c.machine.AfterBlackout() && v.Me().Opinion.Gone&c.machine.Asked() != 0 && !v.Deciding() && !c.machine.Transferring():
 		return fmt.Sprintf("recovery: the first leader after a blackout must hear from all cores; start or reconnect %s. %s",
-			c.list(v.Me().Opinion.Gone), spareAdvice)
+			c.list(v.Me().Opinion.Gone&c.machine.Asked()), c.spareAdvice())
 	// While nothing is decided, clients are better off here, where the blocks that
 	// come may answer them.
 	case v.Deciding() && isBehind(v):
@@ -160,19 +157,21 @@ func (c *Core) whyNoQuorum(v *paxos.View) string {
 }
 
 func (c *Core) whyRecovering(v *paxos.View) string {
-	switch r := c.machine.Recovery(); {
+	r := c.machine.Recovery()
+	silent := v.Others() & c.machine.Asked() &^ r.Answered
+	switch {
 	case r.Enough || c.machine.Transferring():
 		return "recovery: catching up with the other cores before it votes"
-	case r.Answered == v.Others():
+	case silent == 0:
 		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must; bring back the disks of %s, or restore a backup. "+
 			"A disk that is copied to a spare does not count",
-			r.Whole.Len(), v.Majority(), c.list(v.All&^r.Whole))
+			r.Whole.Len(), v.Majority(), c.list(c.machine.Asked()&^r.Whole))
 	case r.Witnesses&^r.Answered != 0:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %s, from any %d cores that are sure of theirs (it has %d), "+
 			"or from all; start or reconnect %s", c.list(r.Witnesses), r.Needed, r.Sure.Len(), c.list(r.Witnesses&^r.Answered))
 	default:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %d cores that are sure of theirs (it has %d), "+
-			"or from all; start or reconnect %s. %s", r.Needed, r.Sure.Len(), c.list(v.Others()&^r.Answered), spareAdvice)
+			"or from all; start or reconnect %s. %s", r.Needed, r.Sure.Len(), c.list(silent), c.spareAdvice())
 	}
 }
 

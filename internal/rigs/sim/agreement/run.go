@@ -42,6 +42,8 @@ type Options struct {
 	Retentions     Retentions
 	// Packed has each batch packed at a level of its own.
 	Packed bool
+	// DeclareLost ends each run with a blackout in which disks are declared lost, and get their spares only afterwards.
+	DeclareLost bool
 	// Trace, if set, is told of each fault and each change in a core's standing.
 	Trace io.Writer
 }
@@ -267,7 +269,7 @@ func (w *world) run() {
 	if len(w.cores)%2 == 1 && len(w.cores) > 1 && w.shape.beat < 20*time.Millisecond && w.chance(0.1) {
 		w.loseRegion()
 	}
-	if w.chance(0.3) {
+	if w.chance(0.3) || w.options.DeclareLost {
 		w.blackoutWithSpares()
 	}
 	w.loseMinority()

@@ -96,11 +96,13 @@ func (w *world) blackoutWithSpares() {
 	}
 	w.RunUntil(w.Now() + w.upTo(pick(w.rng, 0, maxSyncLatency, w.shape.beat)))
 	var returns []func()
+	var spares []*core
 	for i, c := range w.some(w.victim(), len(w.cores)) {
 		if i < len(w.cores)-w.majority() && (i == 0 || w.chance(0.7)) {
 			if spare, ok := w.replace(c); ok {
 				returns = append(returns, w.hide(c))
-				w.After(w.upTo(8*w.shape.beat), spare.start)
+				spares = append(spares, spare)
+				w.After(w.upTo(8*w.shape.beat), w.standIn(spare))
 				continue
 			}
 		}
@@ -116,7 +118,34 @@ func (w *world) blackoutWithSpares() {
 		back()
 	}
 	w.settle()
+	if w.options.DeclareLost {
+		for _, spare := range spares {
+			spare.gone = false
+			spare.start()
+		}
+		w.settle()
+	}
 	w.tempt()
+}
+
+// standIn returns what starts a spare. With Options.DeclareLost that only declares the disk lost, to one core after another.
+func (w *world) standIn(spare *core) func() {
+	if !w.options.DeclareLost {
+		return spare.start
+	}
+	lost := record.Spare{Ticket: spare.ticket, Since: spare.spare.Since}
+	spare.gone = true
+	spare.spare.Since++
+	var declare func()
+	declare = func() {
+		if called := pick(w.rng, w.cores...).process; called != nil {
+			called.do(func() { called.node.LearnSpare(spare.id, lost) })
+		}
+		if spare.gone {
+			w.After(w.upTo(2*w.shape.beat), declare)
+		}
+	}
+	return declare
 }
 
 // hide takes a machine away, and returns what brings it back.

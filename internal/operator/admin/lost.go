@@ -1,0 +1,150 @@
+package admin
+
+// Declaring a core's disk lost, to end a blackout. paxos/spares.go has the rules.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// DeclareLost has the cores stop waiting for some that are down, and revokes those machines. It changes nothing unless
+// the other cores can then go on, and consent agrees to the risk that it is told. It is safe to repeat.
+func (c Client) DeclareLost(ctx context.Context, folder *Folder, cores, names []string, consent func(risk string) error) error {
+	var targets []Target
+	for _, address := range cores {
+		targets = append(targets, Target{Role: identity.Core, Address: address})
+	}
+	c.findsCores = true
+	plan, err := planLoss(c.Survey(ctx, targets, false), names)
+	if err != nil {
+		return err
+	}
+	if len(plan.undeclared) > 0 {
+		if err := consent(plan.risk()); err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		if err := c.declareLost(ctx, folder, plan.running, name); err != nil {
+			return fmt.Errorf("%s: %w; it is safe to run this again", name, err)
+		}
+	}
+	return nil
+}
+
+// declareLost shows the cores a spare's credentials without an address, and hands them the revocation that those carry.
+func (c Client) declareLost(ctx context.Context, folder *Folder, cores []string, name string) error {
+	if err := folder.issueSpare(identity.Request{Name: name}, ""); err != nil {
+		return err
+	}
+	declaration, err := identity.Load(folder.CredentialsFile(name))
+	if err != nil {
+		return err
+	}
+	shown := callEach(ctx, Client{Credentials: declaration, Network: c.Network}, cores, tidewaterv1connect.NewCoreListServiceClient,
+		func(ctx context.Context, core tidewaterv1connect.CoreListServiceClient) (uint64, error) {
+			_, err := core.ListCores(ctx, connect.NewRequest(&v1.ListCoresRequest{}))
+			return 0, err
+		})
+	if err := unlessAnyTook(shown); err != nil {
+		return err
+	}
+	revocation, _ := folder.carriedRevocation(name) // issueSpare has put it there
+	return unlessAnyTook(c.Revoke(ctx, cores, revocation.PEM()))
+}
+
+// unlessAnyTook is for word that cores pass on to each other.
+func unlessAnyTook(outcomes []Outcome) error {
+	if slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Err == nil }) {
+		return nil
+	}
+	return fmt.Errorf("no core took the declaration: %s", failures(outcomes))
+}
+
+// lossPlan is what a declaration would come to.
+type lossPlan struct {
+	// undeclared are the names that no core knows as lost yet, and running the addresses of the cores that answer.
+	undeclared, running []string
+	// mayBeOld is how many of the other disks may still be old copies, with nothing lost.
+	mayBeOld int
+}
+
+// planLoss refuses a declaration that is not needed, or after which the cores would still wait. It cannot be taken back.
+func planLoss(r Report, names []string) (plan lossPlan, _ error) {
+	listed, lost := map[string]bool{}, map[string]bool{}
+	var whole int
+	var format uint32
+	for _, n := range r.Nodes {
+		agreement := n.Detail.GetAgreement()
+		if agreement == nil {
+			continue
+		}
+		if slices.Contains(names, n.Name) {
+			return plan, fmt.Errorf("%s answers at %s, so the others need not go on without it", n.Name, n.Address)
+		}
+		format = max(format, n.Detail.GetFormat())
+		plan.running = append(plan.running, n.Address)
+		for _, core := range agreement.GetCores() {
+			listed[core.GetName()] = true
+			lost[core.GetName()] = lost[core.GetName()] || core.GetDiskLost()
+		}
+		if agreement.GetWhole() {
+			whole++
+		}
+	}
+	if len(plan.running) == 0 {
+		return plan, errors.New("no core answers; start those that can run")
+	}
+	for _, name := range names {
+		if !listed[name] {
+			return plan, fmt.Errorf("the cores that answer do not list %s", name)
+		}
+		if !lost[name] {
+			plan.undeclared = append(plan.undeclared, name)
+		}
+	}
+	majority := r.Cores/2 + 1
+	plan.mayBeOld = whole - majority
+	silent := silentCores(r, func(name string) bool { return lost[name] || slices.Contains(names, name) })
+	switch {
+	case len(plan.undeclared) == 0:
+		return plan, nil
+	case r.Leader != "":
+		return plan, fmt.Errorf("%s leads, so no blackout waits for %s; use 'tidewater cores replace' or 'tidewater cores remove'",
+			r.Leader, strings.Join(plan.undeclared, ", "))
+	case stream.FormatOf(format) < stream.Format7:
+		return plan, errors.New("this needs format 7, which 'tidewater finalize' has not put in force; start a spare with 'tidewater cores replace'")
+	case whole < majority:
+		return plan, fmt.Errorf("only %d cores that answer have whole logs, and %d must; start more, or restore a backup", whole, majority)
+	case len(silent) > 0:
+		return plan, fmt.Errorf("the cores would still wait for %s; start each, or name it too", strings.Join(silent, ", "))
+	default:
+		return plan, nil
+	}
+}
+
+// silentCores returns the names of those that do not answer, and are not excused.
+func silentCores(r Report, excused func(name string) bool) (names []string) {
+	for _, n := range r.Nodes {
+		if n.Role == identity.Core && n.Detail.NodeStatus == nil && !excused(n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func (p lossPlan) risk() string {
+	return fmt.Sprintf("this revokes the machine of %s for good, and gives up its disk. Acknowledged commands can be lost if more than %d "+
+		"of the other disks are old copies, as after the rollback of a volume. If the machine can still start, start it instead",
+		strings.Join(p.undeclared, ", "), p.mayBeOld)
+}
