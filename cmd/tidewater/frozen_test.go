@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // The cores of a frozen cluster have the commands between these indexes.
@@ -25,8 +26,8 @@ const frozenOldest, frozenLast = 4, 17
 
 // frozen is a copy of a released cluster.
 type frozen struct {
-	t   *testing.T
-	dir string
+	t         *testing.T
+	name, dir string
 	// commands has the one of index 1 first.
 	commands []storedCommand
 
@@ -60,7 +61,7 @@ func forEachFrozen(t *testing.T, test func(*testing.T, *frozen)) {
 	for _, name := range []string{"format-5", "format-6"} {
 		t.Run(name, func(t *testing.T) {
 			processtest.Parallel(t, processtest.SmallCluster)
-			f := &frozen{t: t, dir: t.TempDir()}
+			f := &frozen{t: t, name: name, dir: t.TempDir()}
 			must(exec.Command("tar", "-xzf", filepath.Join("testdata", name+".tar.gz"), "-C", f.dir).Output())(t)
 			f.commands = parseCommands(t, f.read("commands.jsonl"))
 			test(t, f)
@@ -110,9 +111,11 @@ func (f *frozen) tail(from int, flags ...string) string {
 	return f.run("app", append([]string{"tail", "--json", "--from", fmt.Sprint(from), "--count", fmt.Sprint(frozenLast + 1 - from)}, flags...)...)
 }
 
-// checkState checks what any log must have that went on from the frozen one.
+// checkState checks what any log must have that went on from the frozen one, with at least one command.
 func (f *frozen) checkState() {
 	f.t.Helper()
+	added := must(first(testContext(f.t), f.t, f.credentials("app"), f.core, tidewater.From(frozenLast+1)))(f.t)
+	equal(f.t, "the format of the first new command", added.Format, int(stream.Oldest))
 	f.run("app", "tail", "--application", "depot", "--from-snapshot", f.path("state"), "--count", "1")
 	equal(f.t, "the snapshot", f.read("state"), "state at 8")
 	fails(f.t, "is revoked", "", f.as("stolen", "submit", "never")...)
@@ -222,8 +225,14 @@ func TestFrozenCopiesAreReadAndRestoredWhole(t *testing.T) {
 				succeeds(t, "", "verify", flag, f.path(source))
 				f.checkCommands("the export", succeeds(t, "", "export", flag, f.path(source), "--from", fmt.Sprint(oldest)), oldest)
 
-				succeeds(t, "", "restore", "--data-dir", f.path("restored"), "--credentials", f.credentials("core-1"),
-					"--from", f.path(source), "--cores", vacantAddress(t))
+				restore := []string{
+					"restore", "--data-dir", f.path("restored"), "--credentials", f.credentials("core-1"),
+					"--from", f.path(source), "--cores", vacantAddress(t),
+				}
+				if source == "data" && f.name == "format-5" { // Such a folder has no proof of where its log ends.
+					restore = append(restore, "--yes")
+				}
+				succeeds(t, "", restore...)
 				defer f.serve("restored")()
 				f.run("operator", "found", "--authority", f.dir)
 				equal(t, "the next index", f.run("app", "submit", "more"), fmt.Sprintln(frozenLast+1))

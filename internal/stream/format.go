@@ -19,6 +19,10 @@ const (
 	Format6 Format = 6
 	// Format7 has the same layouts as format 6, and other facts and rules.
 	Format7 Format = 7
+
+	// Oldest is the earliest format in which a cluster serves, that of the release from which this one rolls.
+	// Earlier ones are only replayed.
+	Oldest = Format6
 )
 
 // ErrLaterFormat is the cause of a program's refusal to read what a later one has written.

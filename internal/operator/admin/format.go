@@ -56,6 +56,21 @@ func (r Report) CheckCores(format uint32) error {
 	return nil
 }
 
+// CheckNoneIsTooOld returns an error if stream.Oldest would stop a node that runs, or if too few cores answer to tell.
+func (r Report) CheckNoneIsTooOld() error {
+	var old []string
+	for _, n := range r.Nodes {
+		if n.Detail.NodeStatus != nil && n.Detail.GetReadsFormat() < uint32(stream.Oldest) {
+			old = append(old, Plain(n.Name))
+		}
+	}
+	if len(old) > 0 {
+		return fmt.Errorf("it would stop %s. This release rolls only from v0.5.0: roll all nodes to that first, "+
+			"or stop the older ones", someOf(old))
+	}
+	return r.CheckCores(uint32(stream.Oldest))
+}
+
 // CannotRead says, a line for each, who cannot read a format or may not. The report must have the fleet.
 func (r Report) CannotRead(format uint32) (whom []string) {
 	note := func(who string, reads uint32) {

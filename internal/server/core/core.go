@@ -80,8 +80,7 @@ type Core struct {
 	start  time.Time
 	// guess is nil unless the core listens where it only supposes that it should.
 	guess *guess
-	// firstFormat is as of the start.
-	firstFormat stream.Format
+	first firstFormat
 
 	node    *node.Node
 	log     *store.Log
@@ -241,7 +240,7 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
 	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
-	c.firstFormat = firstFormat(log, seq)
+	c.first = newFirstFormat(log, seq)
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Spare: c.spare,
 		Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),

@@ -12,12 +12,12 @@ import (
 func (c *Core) describe(status *v1.NodeStatus) {
 	last := c.log.Last()
 	status.OldestIndex, status.LastBlock = c.trim.KnownOldest(c.log).FirstIndex, last.Number
-	status.Format = max(status.Format, uint32(c.firstFormat))
 	if epoch := c.log.Epoch(); epoch.Number > 0 {
 		status.Epoch = epoch.NumberBefore(last.Branch, last.NextIndex())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	status.Format = max(status.Format, uint32(c.seq.Last().Format))
 	v, s, list := c.machine.View(), &c.standing, c.seats.Load()
 	// A core that has lost the majority cannot know who leads, and does not itself.
 	inTouch := v.Now-s.inTouchAt <= stallAfter

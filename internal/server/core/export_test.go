@@ -3,12 +3,22 @@ package core
 import (
 	"context"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 )
 
 // Decide lets the tests outside the package propose any motion.
 func (c *Core) Decide(ctx context.Context, m facts.Motion) error { return c.decide(ctx, m) }
+
+// Describe lets a test change what the core says of itself.
+func (c *Core) Describe(describe func(*v1.NodeStatus)) { c.node.Describe(describe) }
+
+// ReadIndex returns the error of a current read.
+func (c *Core) ReadIndex(ctx context.Context) error {
+	_, err := c.readIndex(ctx)
+	return err
+}
 
 // BeginLeaving is the start of Close, which lasts as long as the hand-over does.
 func (c *Core) BeginLeaving() {

@@ -1,18 +1,46 @@
 package core
 
+// Every log starts in format 5, and older data may still be in it. Its rules stay only for replay: until the log has a
+// block of its first format, a core takes no command, answers no read, and proposes nothing but that format.
+
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"sync"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// firstFormat is the earliest format in which a core serves.
+type firstFormat struct {
+	format stream.Format
+	// reached is closed by reach, once the log has a block of that format.
+	reached chan struct{}
+	reach   func()
+	// objection says why the core has not put it in force. Core.mu guards it.
+	objection error
+}
+
+// newFirstFormat gives a log without commands the format of the release that made it, so a new cluster has nothing to finalize.
+func newFirstFormat(log *store.Log, seq *sequencer.Sequencer) firstFormat {
+	f := firstFormat{format: stream.Oldest, reached: make(chan struct{})}
+	f.reach = sync.OnceFunc(func() { close(f.reached) })
+	if seq.LastIndex() == 0 {
+		f.format = max(f.format, log.Version())
+	}
+	return f
+}
+
 // finalize returns once the log holds a block of the format. So word of it goes out even in an idle cluster.
 func (c *Core) finalize(ctx context.Context, format stream.Format) error {
 	for _, motion := range []facts.Motion{facts.Finalize{Format: format}, facts.Barrier{}} {
-		if err := c.decide(ctx, motion); err != nil {
+		err := c.steward.DecideInAnyFormat(ctx, motion)
+		if err != nil {
 			return err
 		}
 	}
@@ -20,26 +48,84 @@ func (c *Core) finalize(ctx context.Context, format stream.Format) error {
 	return err
 }
 
-// Every log starts in format 5. One that a later release has formatted takes no command until that release's format
-// is in force, so a new cluster has nothing to finalize, and no reader meets the rules of an earlier format.
-
-// firstFormat returns the format that a log must reach before its first command, or 0 if it has one.
-func firstFormat(log *store.Log, seq *sequencer.Sequencer) stream.Format {
-	if seq.LastIndex() > 0 || log.Version() <= max(seq.Last().Format, stream.Format5) {
-		return 0
-	}
-	return log.Version()
-}
-
+// reachFirstFormat is a job that ends once the core may serve.
 func (c *Core) reachFirstFormat(ctx context.Context) {
-	for reached := c.firstFormat == 0; !reached && ctx.Err() == nil; {
-		reached = c.finalize(ctx, c.firstFormat) == nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = c.awaitFirstFormat(ctx) // Another core may get there first.
+		cancel()
+	}()
+	for c.lacksFirstFormat() && ctx.Err() == nil {
+		err := c.tryFirstFormat(ctx)
+		c.mu.Lock()
+		c.first.objection = err
+		c.mu.Unlock()
+		if err != nil {
+			_ = wake.After(ctx, stream.Promise/4) // The loop looks at ctx.
+		}
 	}
 }
 
-// waitingBytes returns how much the intake has that may be ordered now. The caller holds c.mu.
+func (c *Core) tryFirstFormat(ctx context.Context) error {
+	// After a read the core is level. One that was only behind then has nothing to propose.
+	_, err := c.readIndexInAnyFormat(ctx)
+	if err != nil || !c.lacksFirstFormat() {
+		return err
+	}
+	// A format cannot be taken back, so a roll that has skipped a release must halt at its first core.
+	if c.first.format == stream.Oldest {
+		err = c.surveyCores(ctx, true, c.node.Address()).CheckNoneIsTooOld()
+		if err != nil {
+			return err
+		}
+	}
+	return c.finalize(ctx, c.first.format)
+}
+
+func (c *Core) lacksFirstFormat() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.beforeFirstFormat()
+}
+
+// awaitFirstFormat returns nil once the core may serve.
+func (c *Core) awaitFirstFormat(ctx context.Context) error {
+	if !c.lacksFirstFormat() {
+		return nil
+	}
+	select {
+	case <-c.first.reached:
+		return nil
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return fmt.Errorf("%s: %w", cmp.Or(c.standing.waiting, "the core is starting"), context.Cause(ctx))
+}
+
+// beforeFirstFormat needs c.mu, as do all below.
+func (c *Core) beforeFirstFormat() bool { return c.seq.Last().Format < c.first.format }
+
+// noteFormat is called after each turn.
+func (c *Core) noteFormat() {
+	if !c.beforeFirstFormat() {
+		c.first.reach()
+	}
+}
+
+func (c *Core) whyNoFirstFormat() string {
+	if c.first.objection != nil {
+		return fmt.Sprintf("format %d must be in force first, but %v", c.first.format, c.first.objection)
+	}
+	return fmt.Sprintf("putting format %d in force", c.first.format)
+}
+
+// waitingBytes returns how much the intake has that may be ordered now.
 func (c *Core) waitingBytes() int {
-	if c.seq.Format() < c.firstFormat {
+	if c.beforeFirstFormat() {
 		return 0
 	}
 	return c.intake.Waiting()

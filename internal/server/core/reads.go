@@ -19,6 +19,14 @@ type readRound struct {
 
 // readIndex is a current.ReadFunc. Once it has returned, the core's facts are as current as the index.
 func (c *Core) readIndex(ctx context.Context) (current.Index, error) {
+	err := c.awaitFirstFormat(ctx)
+	if err != nil {
+		return current.Index{}, err
+	}
+	return c.readIndexInAnyFormat(ctx)
+}
+
+func (c *Core) readIndexInAnyFormat(ctx context.Context) (current.Index, error) {
 	round := c.joinRead()
 	c.turns.owed.Raise()
 	select {

@@ -45,6 +45,7 @@ type standing struct {
 
 // review tells the clients, gossip and the log of any change in the core's standing.
 func (c *Core) review() {
+	c.noteFormat()
 	v, s := c.machine.View(), &c.standing
 	if owner, won := v.Leader(); won && v.Me().Ballot != s.leader {
 		if s.leader = v.Me().Ballot; owner == c.self {
@@ -138,6 +139,8 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return catchingUp
 	case v.Backlog >= 1:
 		return "the disk does not keep up with the log"
+	case c.beforeFirstFormat():
+		return c.whyNoFirstFormat()
 	default:
 		return ""
 	}

@@ -22,7 +22,7 @@ func (c *Core) newSteward() *steward.Steward {
 		Tasks: task.System, Logger: c.node.Logger(), Log: c.log,
 		Mutex: &c.mu, Machine: c.machine, Sequencer: c.seq, Wake: c.turns.owed.Raise,
 		Founders: c.founders(), CheckConfiguredAlike: operator.CheckConfiguredAlike,
-		Away: func() string { return c.whyAway(c.machine.View()) },
+		Away: func() string { return c.whyAway(c.machine.View()) }, AwaitFormat: c.awaitFirstFormat,
 	}, snapshot.Host{
 		Self: credentials.Self(), Pacer: &c.history.pacer,
 		Client: func(life context.Context) *http.Client {

@@ -26,6 +26,17 @@ type motions struct {
 // refusal is a *facts.RefusedError. After any other error the motion may be granted or not.
 // It waits for a majority as long as ctx lasts, and works while submits are refused.
 func (s *Steward) Decide(ctx context.Context, m facts.Motion) error {
+	if s.AwaitFormat != nil {
+		err := s.AwaitFormat(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return s.DecideInAnyFormat(ctx, m)
+}
+
+// DecideInAnyFormat is Decide for the motions that put a format in force.
+func (s *Steward) DecideInAnyFormat(ctx context.Context, m facts.Motion) error {
 	var verdict error
 	id, judged := s.Tasks.Uint64()|1, make(chan struct{})
 	s.Mutex.Lock()

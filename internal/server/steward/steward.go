@@ -37,6 +37,8 @@ type Config struct {
 	Wake func()
 	// Away says why the core cannot tell how far the log reaches, and is empty if it can. Its caller holds Mutex.
 	Away func() string
+	// AwaitFormat returns nil once the log is in a format in which motions may be proposed. Without it, any will do.
+	AwaitFormat func(context.Context) error
 	// Founders is as for SeatsOf.
 	Founders []string
 	// CheckConfiguredAlike fails unless the cores at some addresses all have those as Founders.

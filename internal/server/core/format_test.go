@@ -1,0 +1,69 @@
+package core_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func TestNothingIsServedInFormat5AndAnOlderNodeHaltsTheRoll(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		for i := range c.cores {
+			c.stop(i)
+			c.disks[i].Replace(dataDir, nil)
+			id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
+			c.must(store.FormatIn(stream.Format5, c.disks[i], dataDir, id, 0))
+		}
+		var upgraded atomic.Bool
+		c.start(0)
+		c.cores[0].Describe(func(s *v1.NodeStatus) {
+			if !upgraded.Load() {
+				s.ReadsFormat = uint32(stream.Format5)
+			}
+		})
+		c.start(1)
+		c.start(2)
+		for i := range c.cores {
+			c.awaitWaiting(i, "it would stop "+c.cores[0].Status().GetName()+". This release rolls only from v0.5.0")
+		}
+
+		for what, call := range map[string]func(context.Context) error{
+			"a read":   c.cores[1].ReadIndex,
+			"a motion": func(ctx context.Context) error { return c.cores[1].Decide(ctx, facts.Barrier{}) },
+			"a client": func(ctx context.Context) error {
+				_, err := tidewater.Dial(ctx, c.authority.File(identity.Client, "app"), c.addresses, coretest.ClientOn(c.net))
+				return err
+			},
+		} {
+			ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+			err := call(ctx)
+			cancel()
+			if err == nil || !strings.Contains(err.Error(), "format 6 must be in force first") {
+				t.Errorf("%s gets %v", what, err)
+			}
+		}
+
+		upgraded.Store(true)
+		for i := range c.cores {
+			c.awaitReady(i)
+			if format := c.cores[i].Status().GetFormat(); format != uint32(stream.Oldest) {
+				t.Errorf("core %d serves in format %d", i, format)
+			}
+		}
+		c.submit(c.dial(), 3, 10)
+		c.check(1, 1)
+	})
+}
