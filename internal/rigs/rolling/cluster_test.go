@@ -57,16 +57,18 @@ type cluster struct {
 	// ctx ends a test that hangs.
 	ctx           context.Context
 	administrator admin.Client
+	// dead is the name of a node that no survey asks.
+	dead string
 }
 
 // startCluster returns once all nodes are ready, on the older program.
-func startCluster(t *testing.T, u upgrade, cores, receivers int) *cluster {
+func startCluster(t *testing.T, u upgrade, cores, receivers int, coreFlags ...string) *cluster {
 	c := &cluster{T: t, upgrade: u}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(cancel)
 	started, err := devcluster.Start(devcluster.Config{
 		Dir: t.TempDir(), Program: c.older, Cores: cores, Receivers: &receivers,
-		CoreFlags: []string{"--mark-dir", t.TempDir()}, Format: stream.FormatOf(u.format),
+		CoreFlags: append([]string{"--mark-dir", t.TempDir()}, coreFlags...), Format: stream.FormatOf(u.format),
 	})
 	c.must(err)
 	c.ctx, c.Cluster = ctx, started
@@ -111,7 +113,9 @@ func (c *cluster) await(problems func() []string) {
 func (c *cluster) survey() admin.Report {
 	var targets []admin.Target
 	for _, n := range c.Nodes {
-		targets = append(targets, admin.Target{Name: n.Name, Role: n.Role, Address: n.Address()})
+		if n.Name != c.dead {
+			targets = append(targets, admin.Target{Name: n.Name, Role: n.Role, Address: n.Address()})
+		}
 	}
 	return c.administrator.Survey(c.ctx, targets, false)
 }
@@ -130,11 +134,18 @@ func (c *cluster) awaitHealth() {
 				}
 			}
 		}
-		for _, p := range c.Processes {
-			c.must(p.Exited())
-		}
+		c.checkRunning()
 		return problems
 	})
+}
+
+func (c *cluster) checkRunning() {
+	c.Helper()
+	for node, p := range c.Processes {
+		if c.Nodes[node].Name != c.dead {
+			c.must(p.Exited())
+		}
+	}
 }
 
 func (c *cluster) hasFormat(want uint32) {

@@ -37,9 +37,13 @@ type load struct {
 	stopSending, stopReading context.CancelFunc
 	sending, reading         sync.WaitGroup
 	readers                  []*reader
+	// first is the index after which it begins. Commands with a key are not of the load.
+	first uint64
 
 	mu    sync.Mutex // guards the fields below
 	acked []event
+	// highest is the last index that was acknowledged.
+	highest uint64
 	// longestWait is from a submit to its acknowledgment.
 	longestWait time.Duration
 }
@@ -50,16 +54,17 @@ type reader struct {
 	delivered []event
 }
 
-func (c *cluster) startLoad(clients, perSecond int) *load {
-	l := &load{cluster: c}
+func (c *cluster) startLoad(clients, perSecond int, first uint64) *load {
+	l := &load{cluster: c, first: first, highest: first}
 	var sending, reading context.Context
 	sending, l.stopSending = context.WithCancel(c.ctx)
 	reading, l.stopReading = context.WithCancel(c.ctx)
 	c.Cleanup(l.sending.Wait)
 	c.Cleanup(l.reading.Wait)
 	for _, n := range c.Nodes {
-		if n.Role == identity.Receiver {
+		if n.Role == identity.Receiver && n.Name != c.dead {
 			r := &reader{name: n.Name}
+			r.lastIndex.Store(first)
 			l.readers = append(l.readers, r)
 			l.reading.Go(func() { l.read(reading, r, n.API) })
 		}
@@ -82,6 +87,7 @@ func (l *load) send(ctx context.Context, client *tidewater.Client, every time.Du
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			l.acked = append(l.acked, event{r.Index, id, seq, time.Now()})
+			l.highest = max(l.highest, r.Index)
 			l.longestWait = max(l.longestWait, time.Since(sentAt))
 		})
 		l.fail(err)
@@ -100,12 +106,17 @@ const mostUnread = 400
 
 // unread counts the acknowledged commands that the slowest reader lacks.
 func (l *load) unread() uint64 {
-	acked := l.count()
-	read := acked
+	read := l.lastRead()
+	return l.lastAcked() - read
+}
+
+// lastRead returns an acknowledged index that every reader has.
+func (l *load) lastRead() uint64 {
+	read := l.lastAcked()
 	for _, r := range l.readers {
 		read = min(read, r.lastIndex.Load())
 	}
-	return acked - read
+	return read
 }
 
 func (l *load) letReadersCatchUp(ctx context.Context) {
@@ -131,36 +142,45 @@ func (l *load) read(ctx context.Context, r *reader, url string) {
 		}
 		for call.Receive() {
 			for _, c := range call.Msg().GetCommands() {
-				if !bytes.Equal(c.GetData(), payload(c.GetClient(), c.GetSeq())) {
-					l.fail(fmt.Errorf("%s delivered other bytes at index %d", r.name, c.GetIndex()))
-				}
-				r.delivered = append(r.delivered, event{c.GetIndex(), c.GetClient(), c.GetSeq(), time.Now()})
-				r.lastIndex.Store(c.GetIndex())
+				l.fail(r.take(c))
 			}
 		}
 		_ = call.Close() // Its receiver has stopped, or the load has.
 	}
 }
 
-func (l *load) count() uint64 {
+func (r *reader) take(c *v1.Command) error {
+	if last := r.lastIndex.Load(); c.GetIndex() != last+1 {
+		return fmt.Errorf("%s delivered index %d after %d", r.name, c.GetIndex(), last)
+	}
+	defer r.lastIndex.Store(c.GetIndex())
+	if c.GetKey() != "" {
+		return nil
+	}
+	r.delivered = append(r.delivered, event{c.GetIndex(), c.GetClient(), c.GetSeq(), time.Now()})
+	if !bytes.Equal(c.GetData(), payload(c.GetClient(), c.GetSeq())) {
+		return fmt.Errorf("%s delivered other bytes at index %d", r.name, c.GetIndex())
+	}
+	return nil
+}
+
+func (l *load) lastAcked() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return uint64(len(l.acked))
+	return l.highest
 }
 
 // awaitMore waits until every reader has all that is acknowledged now, and so many more commands.
 func (l *load) awaitMore(commands uint64) {
 	l.Helper()
-	index := l.count() + commands
+	index := l.lastAcked() + commands
 	l.await(func() (behind []string) {
 		for _, r := range l.readers {
 			if r.lastIndex.Load() < index {
 				behind = append(behind, fmt.Sprint(r.name, " lacks index ", index))
 			}
 		}
-		for _, p := range l.Processes {
-			l.must(p.Exited())
-		}
+		l.checkRunning()
 		return behind
 	})
 }
@@ -197,7 +217,7 @@ func (l *load) compare(who string, delivered []event) {
 	for i, ack := range l.acked {
 		got := delivered[i]
 		got.at = ack.at
-		if got != ack || ack.index != uint64(i+1) || ack.seq != lastSeq[ack.client]+1 {
+		if got != ack || ack.seq != lastSeq[ack.client]+1 {
 			l.Fatalf("as command %d, %s has %+v, and %+v was acknowledged", i+1, who, got, ack)
 		}
 		lastSeq[ack.client] = ack.seq

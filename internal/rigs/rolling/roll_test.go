@@ -26,20 +26,27 @@ func rollForwardAndBack(t *testing.T, u upgrade) {
 	if *timedRate > 0 {
 		cores, receivers, rate = 7, 6, *timedRate
 	}
-	c := startCluster(t, u, cores, receivers)
-	l, writer := c.startLoad(8, rate), c.follow(c.older)
-	for _, program := range []string{c.newer, c.older, c.newer} {
-		c.roll(program)
-		c.must(writer.Exited())
-		writer.Stop()
-		writer = c.follow(program)
-		l.awaitMore(100)
+	c := startCluster(t, u, cores, receivers+1, retentionFlags...)
+	deadDepot := cores + receivers
+	c.dead = c.Nodes[deadDepot].Name
+	c.succeeds(c.older, "expect", "--dir", c.Dir, c.dead)
+	c.Processes[deadDepot].Kill()
+	l := c.startServices(8, rate)
+	for pass, program := range []string{c.newer, c.older, c.newer} {
+		if pass < 2 {
+			l.rollAndCheck(program)
+		} else { // It has the mixes of the first.
+			l.rollLive(program, func(int) {})
+		}
+		l.restartPrograms(program)
 		c.succeeds(program, "archive", "--dir", c.Dir, "--to", c.archive())
 		c.hasFormat(u.format)
 	}
+	l.checkAwait(c.newer)
+	l.checkRetention()
 	c.succeeds(c.older, "verify", "--archive", c.archive())
-	c.awaitUnready()
-	c.succeeds(c.newer, "finalize", "--dir", c.Dir)
+	c.awaitUnready(c.dead + " may not: it is silent")
+	c.succeeds(c.newer, "finalize", "--dir", c.Dir, "--yes")
 	c.hasFormat(u.format + 1)
 	l.awaitMore(100)
 
@@ -47,7 +54,15 @@ func rollForwardAndBack(t *testing.T, u upgrade) {
 	c.Processes[1].Stop()
 	c.must(os.RemoveAll(c.Nodes[1].DataDir))
 	c.roll(c.newer, 1) // A refill crosses the change.
-	l.awaitMore(100)
+	l.checkReads(c.newer)
+	l.checkLeases()
+	l.checkAwait(c.newer)
+	l.checkRetention()
+
+	c.restart(deadDepot, c.older)
+	c.stopsAsTooOld(c.Processes[deadDepot])
+	c.dead = ""
+	c.roll(c.newer, deadDepot)
 
 	gap, lag := l.finish()
 	t.Logf("%d commands; the longest gap between commits was %v, wait for a commit %v, and wait from there to a delivery %v",
@@ -55,7 +70,7 @@ func rollForwardAndBack(t *testing.T, u upgrade) {
 	if *timedRate > 0 && (gap > maxCommitGap || lag > stream.Promise) {
 		t.Errorf("the limits are %v for a gap, and %v for a delivery", maxCommitGap, stream.Promise)
 	}
-	c.must(writer.Exited())
+	c.must(l.writer.Exited())
 	c.succeeds(c.newer, "archive", "--dir", c.Dir, "--to", c.archive())
 	l.compare("the archive", c.export("--archive", c.archive()))
 	c.Processes[1].Stop()
@@ -63,15 +78,19 @@ func rollForwardAndBack(t *testing.T, u upgrade) {
 	c.succeeds(c.newer, "verify", "--data-dir", c.Nodes[1].DataDir)
 }
 
-// export checks the bytes of each command.
+// export returns the commands of the load, and checks their bytes.
 func (c *cluster) export(flags ...string) (commands []event) {
 	c.Helper()
 	for line := range strings.Lines(c.succeeds(c.newer, append([]string{"export"}, flags...)...)) {
 		var command struct {
 			Index, Client, Seq uint64
+			Key                string
 			Data               []byte
 		}
 		c.must(json.Unmarshal([]byte(line), &command))
+		if command.Key != "" {
+			continue
+		}
 		if string(command.Data) != string(payload(command.Client, command.Seq)) {
 			c.Fatalf("index %d has other bytes", command.Index)
 		}
