@@ -36,8 +36,7 @@ type clusterFlags struct {
 	Cores     int           `default:"7" enum:"3,5,7" help:"How many cores to run."`
 	Receivers int           `default:"3" help:"How many receivers to run, from 3 to 40. From about 10 on, they feed each other more than the cores feed them."`
 	RetainAge time.Duration `help:"Give the cores this retention. It must be longer than any outage."`
-	Earlier   string        `type:"existingdir" help:"A folder with the programs audit and tidewater of an earlier release. The cluster begins as that, and each node is upgraded at one of its restarts."`
-	AtOnce    bool          `help:"With --earlier, upgrade all nodes in one blackout at the start, as versions with different protocols need."`
+	Earlier   string        `type:"existingdir" help:"A folder with the programs audit and tidewater of the last release. The cluster begins as that, and each node is upgraded at one of its restarts."`
 	Program   string        `type:"existingfile" help:"The tidewater program of this version. Default: build it, which takes a clone."`
 	Liars     bool          `help:"Let a third of the receivers forge, withhold and repeat what they relay."`
 	Far       time.Duration `help:"Put half of the receivers this round trip away from all other nodes. With --heavy, their links fill and open second connections."`
@@ -180,17 +179,13 @@ func (c *cluster) firstProgram() program {
 }
 
 func (c *cluster) target() target {
-	users := c.firstProgram()
-	if c.AtOnce {
-		users = c.program
-	}
 	limited := ""
 	if c.Earlier == "" {
 		limited = c.credentials(east)
 	}
 	return target{
 		limited: limited,
-		mixed:   c.Earlier != "" && !c.AtOnce, program: users, operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
+		mixed:   c.Earlier != "", program: c.firstProgram(), operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
 		embed: tidewater.ReceiverConfig{Credentials: c.credentials(embedded), Listen: c.embeddedAt, Advertise: c.advertised(embedded)},
 	}
 }

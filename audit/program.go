@@ -43,10 +43,8 @@ func (t target) reach(site string) []string {
 	return []string{"--credentials", t.operator, "--cores", strings.Join(t.addresses(site, t.cores), ",")}
 }
 
-func (w *workload) submitLines(random *rand.Rand) { w.submitLinesThrough(w.program, random) }
-
-// submitLinesThrough pipes lines into one `tidewater submit` after another.
-func (w *workload) submitLinesThrough(p program, random *rand.Rand) {
+// submitLines pipes lines into one `tidewater submit` after another.
+func (w *workload) submitLines(random *rand.Rand) {
 	for w.pace(upTo(random, 500*time.Millisecond)) {
 		site := pick(random, sites)
 		var lines, complaint bytes.Buffer
@@ -57,7 +55,7 @@ func (w *workload) submitLinesThrough(p program, random *rand.Rand) {
 			attempts[i] = begin(site, number, data)
 			lines.WriteString(string(data) + pick(random, []string{"\n", "\r\n"}))
 		}
-		submit := exec.CommandContext(w.ctx, string(p), append([]string{"submit"}, w.reach(site)...)...)
+		submit := exec.CommandContext(w.ctx, string(w.program), append([]string{"submit"}, w.reach(site)...)...)
 		submit.Stdin, submit.Stderr = &lines, &complaint
 		out, err := submit.Output()
 		indexes := strings.Fields(string(out))

@@ -31,9 +31,6 @@ func (c *runCommand) Validate() error {
 	if c.Receivers < 3 || c.Receivers > 40 {
 		return fmt.Errorf("--receivers is %d, and must be from 3 to 40", c.Receivers)
 	}
-	if c.AtOnce && c.Earlier == "" {
-		return errors.New("--at-once needs --earlier")
-	}
 	return nil
 }
 
@@ -75,11 +72,7 @@ func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History
 		}
 	}
 	cluster.start(cluster.nodes()...)
-	if c.AtOnce {
-		err = n.upgradeAtOnce(ctx, c.loadFlags)
-	} else {
-		n.load, err = startWorkload(ctx, c.loadFlags, cluster.target())
-	}
+	n.load, err = startWorkload(ctx, c.loadFlags, cluster.target())
 	if err != nil {
 		return nil, fmt.Errorf("%w %v", err, cluster.troubles)
 	}

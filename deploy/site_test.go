@@ -42,8 +42,6 @@ type site struct {
 	guide     string
 	addresses map[string]string
 	processes map[string]*process.Process
-	// earlier has the machines on which the earlier release is installed.
-	earlier map[string]bool
 	// variables are set in every shell.
 	variables []string
 
@@ -94,14 +92,6 @@ func (s *site) path(parts ...string) string {
 	return filepath.Join(s.dir, filepath.Join(parts...))
 }
 
-// programs returns the folder of the program that a machine has.
-func (s *site) programs(machine string) string {
-	if s.earlier[machine] {
-		return s.path("earlier-bin")
-	}
-	return s.path("bin")
-}
-
 func (s *site) credentials(name string) string {
 	return s.path("keelhaul", "credentials", name+".pem")
 }
@@ -129,7 +119,7 @@ func (s *site) try(machine, line string) (output string, err error) {
 	defer cancel()
 	command := exec.CommandContext(ctx, "sh", "-c", "exec "+s.local(machine, line))
 	command.Dir = s.dir
-	command.Env = []string{"PATH=" + s.programs(machine) + ":" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir()}
+	command.Env = []string{"PATH=" + s.path("bin") + ":" + os.Getenv("PATH"), "TMPDIR=" + os.TempDir()}
 	if machine == adminMachine {
 		command.Env = append(command.Env, "TIDEWATER_AUTHORITY="+s.path("keelhaul"),
 			"TIDEWATER_CREDENTIALS="+s.credentials("operator"), "TIDEWATER_CORES="+strings.Join(s.coreAddresses(), ","))
@@ -181,7 +171,7 @@ func (s *site) start(machines ...string) {
 			instance = "receiver"
 		}
 		argv := strings.Fields(s.local(machine, strings.ReplaceAll(line, "%i", instance)))
-		argv[0] = filepath.Join(s.programs(machine), argv[0])
+		argv[0] = filepath.Join(s.path("bin"), argv[0])
 		argv = append([]string{"env", s.local(machine, environment)}, argv...)
 		p, err := devcluster.Launch(s.dir, devcluster.Node{Name: machine, Argv: argv})
 		s.check(err)

@@ -219,7 +219,7 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 		"lease time runs ahead":    {AgreedTime, func(h *History) { leaseStamp(h, 6, 9*time.Second) }},
 		"time goes back":           {AgreedTime, func(h *History) { stamp(h, 5, -61*time.Second) }},
 		"time runs ahead":          {AgreedTime, func(h *History) { stamp(h, 6, 3*time.Second) }},
-		"no time after upgrade":    {AgreedTime, func(h *History) { h.UpgradedAt = 150 * time.Second; stamp(h, 3, -3*time.Minute) }},
+		"no time":                  {AgreedTime, func(h *History) { stamp(h, 3, -3*time.Minute) }},
 		"time is far behind":       {AgreedTime, func(h *History) { stamp(h, 1, -time.Hour) }},
 		"idle time is taken back":  {AgreedTime, func(h *History) { h.Sightings[0].Next = 2 }},
 		"stale read index":         {CurrentRead, func(h *History) { h.IndexReads[0].Index = 0 }},

@@ -57,8 +57,6 @@ type History struct {
 	// RestoredAt is when the cluster went back to a backup that ends at Kept, if it did.
 	RestoredAt Time
 	Kept       uint64
-	// UpgradedAt is until when commands may have been ordered by a release that gave them no time.
-	UpgradedAt Time
 	// Lies counts the frames that relays forged, and Conflicts the other bytes that were refused under a used name.
 	Lies, Conflicts int
 	// LongestStall is the longest that the recorder itself was held up.

@@ -34,7 +34,7 @@ func (c *checker) checkBackups() {
 // The commands after the backup are Lost, and the trims after it are undone.
 func (h *History) Restored(at Time) History {
 	backup := h.Backups[len(h.Backups)-1]
-	next := History{Cores: h.Cores, RetainAge: h.RetainAge, UpgradedAt: h.UpgradedAt, RestoredAt: at, Kept: backup.Last}
+	next := History{Cores: h.Cores, RetainAge: h.RetainAge, RestoredAt: at, Kept: backup.Last}
 	next.Trims = slices.DeleteFunc(slices.Clone(h.Trims), func(t Trim) bool { return t.Call > backup.To })
 	next.Publications = h.restoredPublications(backup)
 	for i := range next.Trims {

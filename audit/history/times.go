@@ -40,7 +40,7 @@ func (c *checker) checkTimes() {
 		if d.Stamp > d.At+maxLead {
 			c.breach(AgreedTime, "index %d was delivered %v before its time", index, d.Stamp-d.At)
 		}
-		if cmd := c.at[index]; cmd != nil && (d.Stamp != 0 || cmd.first.Call >= c.UpgradedAt) {
+		if cmd := c.at[index]; cmd != nil {
 			lag := cmd.first.Call - d.Stamp
 			if c.TimeLag = max(c.TimeLag, lag); lag > maxLag {
 				c.breach(AgreedTime, "index %d was submitted %v after its time", index, lag)
