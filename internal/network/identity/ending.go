@@ -2,7 +2,7 @@ package identity
 
 // Only a name's latest revocation is kept, and that does not tell when or why an earlier key of a core lost its standing.
 // An archive's reader must know both. So the authority also signs an ending, which is a revocation under a name of its own
-// that no holder can have. It goes wherever revocations go, also through v0.4.0, and none of the core's takes its place.
+// that no holder can have. It goes wherever revocations go, and none of the core's takes its place.
 //
 //	CORE/revoked       an operator has revoked the core's keys, so others may have had them since any time
 //	CORE/MILLISECONDS  the core was removed then

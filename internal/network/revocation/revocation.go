@@ -136,7 +136,7 @@ func (k *Keeper) spread(news []byte) {
 	k.offering.Lock()
 	defer k.offering.Unlock()
 	if len(news) > atOnceBytes {
-		news = k.credentials.FirstRevocations(0) // Who lacks the others asks, but a client of v0.2.0 never does.
+		news = k.credentials.FirstRevocations(0) // Who lacks the others asks.
 	}
 	notice := offer(k.credentials, news)
 	for _, l := range k.connections.All() {
