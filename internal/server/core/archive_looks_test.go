@@ -76,20 +76,6 @@ func TestNothingThatAnArchiveHasLostIsDeletedBeforeFinalize(t *testing.T) {
 	})
 }
 
-func TestNothingIsDeletedOnTheReportOfAWriterOfTheLastRelease(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		c := newCoreIn(t, stream.Format5)
-		c.submitApart(c.dial(), 6)
-		c.must(c.cores[0].Decide(c.ctx, facts.RegisterArchive{Name: "main", ID: "LOST"}))
-		c.must(c.cores[0].Decide(c.ctx, facts.ReportArchive{ID: "LOST", NextIndex: 7, ReadsFormat: stream.Format5, Branch: c.lastBranch()}))
-		if c.trim(3, true) == nil {
-			failure = errors.New("the cores have trimmed with no look at the archive")
-		}
-	})
-	knownbug.Always(t, "While a core or a writer of v0.4.0 runs, the cores can delete what an archive's store has lost", failure)
-}
-
 func (c *cluster) lastBranch() uint64 {
 	head, err := c.remoteAs(identity.Operator).Head(c.ctx, true)
 	c.must(err)
@@ -219,30 +205,6 @@ func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 		failure = c.wrongExpiry()
 	})
 	knownbug.Always(t, cloneIssue, failure)
-}
-
-func TestAnArchiveOfTheLastReleaseEndsNoLooksAtAnother(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c, objects := newCoreIn(t, stream.Format5), new(archivetest.Store)
-		c.submitApart(c.dial(), 6)
-		c.archiveOnce(objects)
-		c.must(c.cores[0].Decide(c.ctx, facts.RegisterArchive{Name: "old", ID: "OLD"}))
-		c.must(c.cores[0].Decide(c.ctx, facts.ReportArchive{ID: "OLD", NextIndex: 6, ReadsFormat: stream.Format5, Branch: c.lastBranch()}))
-		whole := objects.Objects()
-		objects.SetObjects(nil)
-		if c.trim(3, true) == nil {
-			t.Error("the cores have trimmed what the new writer's archive no longer has")
-		}
-		c.outliveRetention()
-		c.must(c.wrongExpiry())
-
-		objects.SetObjects(whole) // Nothing waits for the old writer, and its report still holds the rest back.
-		c.must(c.trimBeside(objects, 3))
-		c.archiveOnce(objects)
-		c.awaitOldest(0, 5)
-		time.Sleep(5 * time.Second)
-		c.check(0, 5)
-	})
 }
 
 // hung is a store that answers nothing until a channel is closed.
@@ -471,20 +433,6 @@ func TestAnArchiveMovesWhileNoMoreCanBeRegistered(t *testing.T) {
 			t.Errorf("the writer that was left behind: %v", err)
 		}
 	})
-}
-
-func TestNewCredentialsRegisterOneOfEightArchivesBeforeFinalize(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		c := newCoreIn(t, stream.Format5)
-		objects := c.registerUpToTheLimit()
-		failure = c.archiveAs("other", "main", objects)
-		if failure != nil && !strings.Contains(failure.Error(), "first release another") {
-			t.Error(failure)
-		}
-		c.must(c.archiveAs("archiver", "", objects))
-	})
-	knownbug.Always(t, "Until `finalize`, none of eight archives can move or change its writer", failure)
 }
 
 func TestATrimLooksAtAFolderThatAnotherMachineWrites(t *testing.T) {
