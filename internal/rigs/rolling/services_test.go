@@ -55,7 +55,7 @@ func (c *cluster) startServices(clients, perSecond int) *services {
 	http := transport.HTTPClientUntil(c.ctx, c.administrator.Credentials, nil, identity.Receiver)
 	for node, n := range c.Nodes {
 		if n.Role == identity.Receiver && n.Name != c.dead {
-			c.Nodes[node].Argv = append(n.Argv, "--leases", c.credentials(devcluster.Client), "--leases-publish-every", "1s")
+			c.Nodes[node].Argv = append(c.Nodes[node].Argv, "--leases", c.credentials(devcluster.Client), "--leases-publish-every", "1s")
 			c.restart(node, c.older)
 			s.depots = append(s.depots, node)
 			s.leases = append(s.leases, tidewaterv1connect.NewLeaseServiceClient(http, n.API))

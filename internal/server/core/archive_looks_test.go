@@ -76,12 +76,6 @@ func TestNothingThatAnArchiveHasLostIsDeletedBeforeFinalize(t *testing.T) {
 	})
 }
 
-func (c *cluster) lastBranch() uint64 {
-	head, err := c.remoteAs(identity.Operator).Head(c.ctx, true)
-	c.must(err)
-	return head.Last.Branch.Number
-}
-
 func TestNoOldLookAtOneOfTwoArchivesLicensesADeletion(t *testing.T) {
 	beforeAndAfterFinalize(t, func(_ *testing.T, c *cluster) {
 		near, far := new(archivetest.Store), new(archivetest.Store)
