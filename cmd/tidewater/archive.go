@@ -18,7 +18,8 @@ type archiveCommand struct {
 	clusterFlags
 	To         string        `help:"The archive: a folder, or s3://BUCKET/PREFIX. It is made if there is none." required:"" placeholder:"ARCHIVE"`
 	Follow     bool          `help:"Keep it up with the cluster, until interrupted."`
-	Register   *string       `help:"Register it under this name. The cores then delete nothing that it lacks, until \"tidewater archives release\"." placeholder:"NAME"`
+	Register   *string       `help:"Register it under this name, as the cluster's one archive. The cores then delete nothing that it lacks, until \"tidewater archives release\"." placeholder:"NAME"`
+	Replace    bool          `help:"Let --register take the name from another archive, such as one that is lost. The cores keep all meanwhile."`
 	Retain     *age          `help:"Delete from the archive what is older than this, such as 30d. The longest that any writer was given holds. Default: keep all." placeholder:"AGE"`
 	Shorten    bool          `help:"Let --retain replace a longer retention that the archive has." name:"shorten-retention"`
 	Repair     bool          `help:"Also read what it has, and replace what is damaged while the cores still have that."`
@@ -43,6 +44,9 @@ func (c *archiveCommand) Validate() error {
 	}
 	if c.Shorten && (c.Follow || c.Retain == nil) {
 		return errors.New("give --shorten-retention to one run with --retain, and without --follow")
+	}
+	if c.Replace && (c.Follow || c.Register == nil) {
+		return errors.New("give --replace to one run with --register, and without --follow")
 	}
 	if c.Register != nil {
 		return identity.CheckName(*c.Register)
@@ -73,7 +77,7 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 	}
 	writer := archive.Writer{
 		Store: store, Source: cores,
-		Registry: &remote.Registry{Cluster: cores, Location: store.String(), Name: orZero(c.Register), Open: s3.OrFolder},
+		Registry: &remote.Registry{Cluster: cores, Location: store.String(), Name: orZero(c.Register), Replace: c.Replace},
 		Retain:   time.Duration(orZero(c.Retain)), AcceptGap: c.acceptGap, Repair: c.Repair, Patience: c.Timeout,
 		Shorten: c.Shorten, Progress: showProgress("archived"), Logger: stderrLogger(),
 	}

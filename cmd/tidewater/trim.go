@@ -4,25 +4,35 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"syscall"
 
 	"connectrpc.com/connect"
 
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/operator/admin"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
-	"tidewater.example/tidewater/internal/storage/archive/s3"
 )
 
 type trimCommand struct {
 	clusterFlags
-	Before       uint64 `help:"Commands below this index go, for good. No reader can ask for them afterwards." required:"" placeholder:"INDEX"`
+	Before       uint64 `help:"Commands below this index go, for good. No reader can ask for them afterwards." required:"" xor:"what" placeholder:"INDEX"`
+	Cancel       bool   `help:"Call off a trim that waits for the archive's writer." required:"" xor:"what"`
 	PastSnapshot bool   `help:"Delete even commands after the newest snapshot. New depots then cannot start until there is a newer one."`
 	Yes          bool   `help:"Go on even if the trim leaves an application or a depot unable to start or go on. Without it, a terminal is asked, and a script fails."`
 }
 
+// trimWaits is the exit status of a trim that is on record, and not yet made.
+const trimWaits = 3
+
+// Help is the long text of the command.
+func (trimCommand) Help() string {
+	return "If an archive is registered, its writer makes the trim, once it has found those commands in its store. " +
+		"If no writer does so within seconds, this exits with status 3, and the next run of \"tidewater archive\" makes it."
+}
+
 func (c *trimCommand) Run(ctx context.Context) error {
+	if c.Cancel {
+		return c.cancel(ctx)
+	}
 	cluster, client, err := c.adminClient()
 	if err != nil {
 		return err
@@ -38,19 +48,17 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	if err := c.confirm(ctx, report); err != nil {
 		return err
 	}
-	var outcomes []admin.Outcome
-	trim := func(ctx context.Context) error {
-		// One core's word is enough, since the trim is in the log.
-		outcomes = client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot)
-		return refusalIn(outcomes)
-	}
-	if len(report.Archives) == 0 {
-		err = trim(ctx)
-	} else {
-		err = remote.New(ctx, client.Credentials, nil, cluster.cores).ConfirmDuring(ctx, c.Before, s3.OrFolder, saySlow, trim)
-	}
-	if err != nil {
-		return err
+	// One core's word is enough, since the trim is in the log.
+	outcomes := client.Trim(ctx, cluster.cores, c.Before, c.PastSnapshot)
+	if !slices.ContainsFunc(outcomes, func(o admin.Outcome) bool { return o.Err == nil }) {
+		if err := refusalIn(outcomes); err != nil {
+			return err
+		}
+		// The archive's last command always stays.
+		if waiting := client.Survey(ctx, targets, false).WaitingTrim(); waiting > 0 && waiting+1 >= c.Before {
+			return exitError{fmt.Errorf("nothing is trimmed yet: a trim before index %d is on record, and the next run of "+
+				"'tidewater archive' makes it; 'tidewater trim --cancel' calls it off", waiting), trimWaits}
+		}
 	}
 	switch failed := printOutcomes(outcomes, "the oldest index is %d"); {
 	case failed == len(cluster.cores):
@@ -61,8 +69,20 @@ func (c *trimCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func saySlow(a *v1.Archive) {
-	fmt.Fprintf(os.Stderr, "waiting for a look at the archive %s: %s is slow to answer\n", a.GetName(), a.GetLocation())
+func (c *trimCommand) cancel(ctx context.Context) error {
+	cores, err := c.remote(ctx)
+	if err != nil {
+		return err
+	}
+	before, err := cores.CancelTrim(ctx)
+	switch {
+	case err != nil:
+		return err
+	case before == 0:
+		return errors.New("no trim waits, and one that has been made cannot be called off")
+	}
+	fmt.Printf("the trim before index %d is called off\n", before)
+	return nil
 }
 
 // confirm says whom the trim strands and whose leftovers it takes, and asks whether to go on.

@@ -39,10 +39,12 @@ type Archive struct {
 	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The latest format that its writer read when it last reported.
 	ReadsFormat uint32 `protobuf:"varint,8,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
-	// Set while a trim or the retention waits for a look at its store.
-	Question      *ArchiveQuestion `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set while a trim or the retention waits for its writer.
+	Question *ArchiveQuestion `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"`
+	// Set while an operator's trim does: the index before which that deletes.
+	TrimBeforeIndex uint64 `protobuf:"varint,10,opt,name=trim_before_index,json=trimBeforeIndex,proto3" json:"trim_before_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Archive) Reset() {
@@ -138,11 +140,18 @@ func (x *Archive) GetQuestion() *ArchiveQuestion {
 	return nil
 }
 
+func (x *Archive) GetTrimBeforeIndex() uint64 {
+	if x != nil {
+		return x.TrimBeforeIndex
+	}
+	return 0
+}
+
 // ArchiveQuestion asks whether a store still has the log's commands up to last_index.
 type ArchiveQuestion struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	LastIndex uint64                 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The block in which a trim last asked, and the index before which the retention would delete.
+	// In format 6, the block in which a trim last asked, and the index before which the retention would delete.
 	AskedInBlock        uint64 `protobuf:"varint,2,opt,name=asked_in_block,json=askedInBlock,proto3" json:"asked_in_block,omitempty"`
 	ExpiringBeforeIndex uint64 `protobuf:"varint,3,opt,name=expiring_before_index,json=expiringBeforeIndex,proto3" json:"expiring_before_index,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -829,10 +838,12 @@ func (x *ListArchivesResponse) GetArchives() []*Archive {
 }
 
 type RegisterArchiveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Location      string                 `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id       string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Location string                 `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	// Takes the name from any other archive. The cores keep all meanwhile.
+	Replace       bool `protobuf:"varint,4,opt,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +897,13 @@ func (x *RegisterArchiveRequest) GetLocation() string {
 		return x.Location
 	}
 	return ""
+}
+
+func (x *RegisterArchiveRequest) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
 }
 
 type RegisterArchiveResponse struct {
@@ -1042,11 +1060,9 @@ type ConfirmArchiveRequest struct {
 	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Question *ArchiveQuestion       `protobuf:"bytes,2,opt,name=question,proto3" json:"question,omitempty"`
 	// The store has the commands of this epoch and branch before next_index.
-	Epoch     uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Branch    uint64 `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
-	NextIndex uint64 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	// The caller has just started, or was away. The other archives are then asked again.
-	Arrives       bool `protobuf:"varint,6,opt,name=arrives,proto3" json:"arrives,omitempty"`
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Branch        uint64 `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	NextIndex     uint64 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,13 +1132,6 @@ func (x *ConfirmArchiveRequest) GetNextIndex() uint64 {
 	return 0
 }
 
-func (x *ConfirmArchiveRequest) GetArrives() bool {
-	if x != nil {
-		return x.Arrives
-	}
-	return false
-}
-
 type ConfirmArchiveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1159,6 +1168,87 @@ func (*ConfirmArchiveResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{18}
 }
 
+type CancelTrimRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelTrimRequest) Reset() {
+	*x = CancelTrimRequest{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTrimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTrimRequest) ProtoMessage() {}
+
+func (x *CancelTrimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTrimRequest.ProtoReflect.Descriptor instead.
+func (*CancelTrimRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{19}
+}
+
+type CancelTrimResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the trim that was called off, or 0 if none has waited.
+	BeforeIndex   uint64 `protobuf:"varint,1,opt,name=before_index,json=beforeIndex,proto3" json:"before_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelTrimResponse) Reset() {
+	*x = CancelTrimResponse{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTrimResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTrimResponse) ProtoMessage() {}
+
+func (x *CancelTrimResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTrimResponse.ProtoReflect.Descriptor instead.
+func (*CancelTrimResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CancelTrimResponse) GetBeforeIndex() uint64 {
+	if x != nil {
+		return x.BeforeIndex
+	}
+	return 0
+}
+
 type NoteCopiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1170,7 +1260,7 @@ type NoteCopiesRequest struct {
 
 func (x *NoteCopiesRequest) Reset() {
 	*x = NoteCopiesRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1272,7 @@ func (x *NoteCopiesRequest) String() string {
 func (*NoteCopiesRequest) ProtoMessage() {}
 
 func (x *NoteCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1285,7 @@ func (x *NoteCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteCopiesRequest.ProtoReflect.Descriptor instead.
 func (*NoteCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NoteCopiesRequest) GetId() string {
@@ -1220,7 +1310,7 @@ type NoteCopiesResponse struct {
 
 func (x *NoteCopiesResponse) Reset() {
 	*x = NoteCopiesResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1322,7 @@ func (x *NoteCopiesResponse) String() string {
 func (*NoteCopiesResponse) ProtoMessage() {}
 
 func (x *NoteCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1335,7 @@ func (x *NoteCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteCopiesResponse.ProtoReflect.Descriptor instead.
 func (*NoteCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{22}
 }
 
 type ReleaseArchiveRequest struct {
@@ -1257,7 +1347,7 @@ type ReleaseArchiveRequest struct {
 
 func (x *ReleaseArchiveRequest) Reset() {
 	*x = ReleaseArchiveRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1359,7 @@ func (x *ReleaseArchiveRequest) String() string {
 func (*ReleaseArchiveRequest) ProtoMessage() {}
 
 func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1372,7 @@ func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReleaseArchiveRequest) GetName() string {
@@ -1300,7 +1390,7 @@ type ReleaseArchiveResponse struct {
 
 func (x *ReleaseArchiveResponse) Reset() {
 	*x = ReleaseArchiveResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1402,7 @@ func (x *ReleaseArchiveResponse) String() string {
 func (*ReleaseArchiveResponse) ProtoMessage() {}
 
 func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,14 +1415,14 @@ func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{24}
 }
 
 var File_tidewater_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb1\x02\n" +
+	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x02\n" +
 	"\aArchive\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -1344,7 +1434,9 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"lagSeconds\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12!\n" +
 	"\freads_format\x18\b \x01(\rR\vreadsFormat\x129\n" +
-	"\bquestion\x18\t \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\"\x8a\x01\n" +
+	"\bquestion\x18\t \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\x12*\n" +
+	"\x11trim_before_index\x18\n" +
+	" \x01(\x04R\x0ftrimBeforeIndex\"\x8a\x01\n" +
 	"\x0fArchiveQuestion\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12$\n" +
@@ -1393,11 +1485,12 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x15\n" +
 	"\x13ListArchivesRequest\"I\n" +
 	"\x14ListArchivesResponse\x121\n" +
-	"\barchives\x18\x01 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\"X\n" +
+	"\barchives\x18\x01 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\"r\n" +
 	"\x16RegisterArchiveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
-	"\blocation\x18\x03 \x01(\tR\blocation\"\x19\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\x12\x18\n" +
+	"\areplace\x18\x04 \x01(\bR\areplace\"\x19\n" +
 	"\x17RegisterArchiveResponse\"\x91\x01\n" +
 	"\x14ReportArchiveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1405,23 +1498,25 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
 	"\freads_format\x18\x05 \x01(\rR\vreadsFormat\"\x17\n" +
-	"\x15ReportArchiveResponse\"\xc9\x01\n" +
+	"\x15ReportArchiveResponse\"\xbe\x01\n" +
 	"\x15ConfirmArchiveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
 	"\bquestion\x18\x02 \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06branch\x18\x04 \x01(\x04R\x06branch\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x05 \x01(\x04R\tnextIndex\x12\x18\n" +
-	"\aarrives\x18\x06 \x01(\bR\aarrives\"\x18\n" +
-	"\x16ConfirmArchiveResponse\"=\n" +
+	"next_index\x18\x05 \x01(\x04R\tnextIndexJ\x04\b\x06\x10\aR\aarrives\"\x18\n" +
+	"\x16ConfirmArchiveResponse\"\x13\n" +
+	"\x11CancelTrimRequest\"7\n" +
+	"\x12CancelTrimResponse\x12!\n" +
+	"\fbefore_index\x18\x01 \x01(\x04R\vbeforeIndex\"=\n" +
 	"\x11NoteCopiesRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\x14\n" +
 	"\x12NoteCopiesResponse\"+\n" +
 	"\x15ReleaseArchiveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
-	"\x16ReleaseArchiveResponse2\xf3\x06\n" +
+	"\x16ReleaseArchiveResponse2\xc4\a\n" +
 	"\x0eArchiveService\x12F\n" +
 	"\aGetHead\x12\x1c.tidewater.v1.GetHeadRequest\x1a\x1d.tidewater.v1.GetHeadResponse\x12K\n" +
 	"\bReadRuns\x12\x1d.tidewater.v1.ReadRunsRequest\x1a\x1e.tidewater.v1.ReadRunsResponse0\x01\x12X\n" +
@@ -1432,6 +1527,8 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x0fRegisterArchive\x12$.tidewater.v1.RegisterArchiveRequest\x1a%.tidewater.v1.RegisterArchiveResponse\x12X\n" +
 	"\rReportArchive\x12\".tidewater.v1.ReportArchiveRequest\x1a#.tidewater.v1.ReportArchiveResponse\x12[\n" +
 	"\x0eConfirmArchive\x12#.tidewater.v1.ConfirmArchiveRequest\x1a$.tidewater.v1.ConfirmArchiveResponse\x12O\n" +
+	"\n" +
+	"CancelTrim\x12\x1f.tidewater.v1.CancelTrimRequest\x1a .tidewater.v1.CancelTrimResponse\x12O\n" +
 	"\n" +
 	"NoteCopies\x12\x1f.tidewater.v1.NoteCopiesRequest\x1a .tidewater.v1.NoteCopiesResponse\x12[\n" +
 	"\x0eReleaseArchive\x12#.tidewater.v1.ReleaseArchiveRequest\x1a$.tidewater.v1.ReleaseArchiveResponseB:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
@@ -1448,7 +1545,7 @@ func file_tidewater_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_archive_proto_rawDescData
 }
 
-var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tidewater_v1_archive_proto_goTypes = []any{
 	(*Archive)(nil),                 // 0: tidewater.v1.Archive
 	(*ArchiveQuestion)(nil),         // 1: tidewater.v1.ArchiveQuestion
@@ -1469,14 +1566,16 @@ var file_tidewater_v1_archive_proto_goTypes = []any{
 	(*ReportArchiveResponse)(nil),   // 16: tidewater.v1.ReportArchiveResponse
 	(*ConfirmArchiveRequest)(nil),   // 17: tidewater.v1.ConfirmArchiveRequest
 	(*ConfirmArchiveResponse)(nil),  // 18: tidewater.v1.ConfirmArchiveResponse
-	(*NoteCopiesRequest)(nil),       // 19: tidewater.v1.NoteCopiesRequest
-	(*NoteCopiesResponse)(nil),      // 20: tidewater.v1.NoteCopiesResponse
-	(*ReleaseArchiveRequest)(nil),   // 21: tidewater.v1.ReleaseArchiveRequest
-	(*ReleaseArchiveResponse)(nil),  // 22: tidewater.v1.ReleaseArchiveResponse
-	(*timestamppb.Timestamp)(nil),   // 23: google.protobuf.Timestamp
+	(*CancelTrimRequest)(nil),       // 19: tidewater.v1.CancelTrimRequest
+	(*CancelTrimResponse)(nil),      // 20: tidewater.v1.CancelTrimResponse
+	(*NoteCopiesRequest)(nil),       // 21: tidewater.v1.NoteCopiesRequest
+	(*NoteCopiesResponse)(nil),      // 22: tidewater.v1.NoteCopiesResponse
+	(*ReleaseArchiveRequest)(nil),   // 23: tidewater.v1.ReleaseArchiveRequest
+	(*ReleaseArchiveResponse)(nil),  // 24: tidewater.v1.ReleaseArchiveResponse
+	(*timestamppb.Timestamp)(nil),   // 25: google.protobuf.Timestamp
 }
 var file_tidewater_v1_archive_proto_depIdxs = []int32{
-	23, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
+	25, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
 	1,  // 1: tidewater.v1.Archive.question:type_name -> tidewater.v1.ArchiveQuestion
 	2,  // 2: tidewater.v1.GetHeadResponse.manifest:type_name -> tidewater.v1.Attested
 	2,  // 3: tidewater.v1.GetCheckpointResponse.checkpoint:type_name -> tidewater.v1.Attested
@@ -1490,20 +1589,22 @@ var file_tidewater_v1_archive_proto_depIdxs = []int32{
 	13, // 11: tidewater.v1.ArchiveService.RegisterArchive:input_type -> tidewater.v1.RegisterArchiveRequest
 	15, // 12: tidewater.v1.ArchiveService.ReportArchive:input_type -> tidewater.v1.ReportArchiveRequest
 	17, // 13: tidewater.v1.ArchiveService.ConfirmArchive:input_type -> tidewater.v1.ConfirmArchiveRequest
-	19, // 14: tidewater.v1.ArchiveService.NoteCopies:input_type -> tidewater.v1.NoteCopiesRequest
-	21, // 15: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
-	4,  // 16: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
-	6,  // 17: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
-	8,  // 18: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
-	10, // 19: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
-	12, // 20: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
-	14, // 21: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
-	16, // 22: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
-	18, // 23: tidewater.v1.ArchiveService.ConfirmArchive:output_type -> tidewater.v1.ConfirmArchiveResponse
-	20, // 24: tidewater.v1.ArchiveService.NoteCopies:output_type -> tidewater.v1.NoteCopiesResponse
-	22, // 25: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
-	16, // [16:26] is the sub-list for method output_type
-	6,  // [6:16] is the sub-list for method input_type
+	19, // 14: tidewater.v1.ArchiveService.CancelTrim:input_type -> tidewater.v1.CancelTrimRequest
+	21, // 15: tidewater.v1.ArchiveService.NoteCopies:input_type -> tidewater.v1.NoteCopiesRequest
+	23, // 16: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
+	4,  // 17: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
+	6,  // 18: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
+	8,  // 19: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
+	10, // 20: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
+	12, // 21: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
+	14, // 22: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
+	16, // 23: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
+	18, // 24: tidewater.v1.ArchiveService.ConfirmArchive:output_type -> tidewater.v1.ConfirmArchiveResponse
+	20, // 25: tidewater.v1.ArchiveService.CancelTrim:output_type -> tidewater.v1.CancelTrimResponse
+	22, // 26: tidewater.v1.ArchiveService.NoteCopies:output_type -> tidewater.v1.NoteCopiesResponse
+	24, // 27: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
+	17, // [17:28] is the sub-list for method output_type
+	6,  // [6:17] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1520,7 +1621,7 @@ func file_tidewater_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_archive_proto_rawDesc), len(file_tidewater_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,15 +4,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"tidewater.example/tidewater/internal/stream"
 )
-
-// MaxArchives is how many archives may be registered at a time.
-const MaxArchives = 8
-
-// TooManyArchives is the refusal of one more than MaxArchives.
-const TooManyArchives Refusal = "too many archives"
 
 // Archive is one that an operator has registered. No trim takes what it lacks.
 type Archive struct {
@@ -26,11 +21,11 @@ type Archive struct {
 	Problem   string      `json:"problem,omitempty"`
 	// ReadsFormat is the latest that its writer reads.
 	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
-	// Look is the last at its store.
+	// Look is for format 6.
 	Look Look `json:"look,omitzero"`
 }
 
-// Archives has the registered archives by name.
+// Archives has the registered archives by name. From format 7 on there is at most one.
 type Archives map[string]Archive
 
 // Names returns their names, in order.
@@ -57,6 +52,24 @@ func (a Archives) Floor() (floor uint64, holder string) {
 	return floor, holder
 }
 
+func lastBefore(nextIndex uint64) uint64 { return max(nextIndex, 1) - 1 }
+
+// RefuseAnother is the verdict on a registration beside these, of which there must be one.
+func (a Archives) RefuseAnother() Verdict {
+	name := a.Names()[0]
+	return refuse(tooManyArchives, "the archive %s is registered, at %s, and a cluster registers only one. Leave out --register "+
+		"to write a further copy, or give --register %[1]s --replace to take its place", name, a[name].Location)
+}
+
+// CheckOnlyOne refuses format 7 to a cluster with several archives.
+func CheckOnlyOne(names []string) Verdict {
+	if len(names) < 2 {
+		return Verdict{}
+	}
+	return refuse(tooManyArchives, "format 7 has one registered archive, and there are %s; run 'tidewater archives release' "+
+		"for all but one, and run their writers without --register", strings.Join(names, ", "))
+}
+
 // RegisterArchive registers an archive, or notes that it has moved.
 type RegisterArchive struct {
 	Name     string `json:"name"`
@@ -81,8 +94,10 @@ func (r RegisterArchive) apply(s *State, block stream.Header) Verdict {
 	case taken && !known:
 		return refuse(NameTaken, "another archive is registered as %s, at %s; choose another name, "+
 			"or run 'tidewater archives release %[1]s'", r.Name, archive.Location)
-	case !known && len(s.Archives) >= MaxArchives:
-		return refuse(TooManyArchives, "%d archives are registered, which is the most", MaxArchives)
+	case !known && len(s.Archives) > 0 && s.recordsWishes():
+		return s.Archives.RefuseAnother()
+	case !known && len(s.Archives) >= maxArchives:
+		return refuse(tooManyArchives, "%d archives are registered, which is the most", maxArchives)
 	case !known:
 		archive = Archive{ID: r.ID, Since: block.Number}
 	}
@@ -110,10 +125,6 @@ type ReportArchive struct {
 func (ReportArchive) Kind() string { return "report archive" }
 
 func (r ReportArchive) apply(s *State, block stream.Header) Verdict {
-	if r.ID == "" {
-		s.hear(r.Problem, block)
-		return Verdict{}
-	}
 	return s.changeArchive(r.ID, r.Branch, block, func(a *Archive) {
 		if r.NextIndex <= a.Look.Expiring {
 			a.Look.Expiring = 0
@@ -151,6 +162,7 @@ func (r ReleaseArchive) apply(s *State, _ stream.Header) Verdict {
 		return refuse(NotFound, "no archive is registered as %s; see 'tidewater archives'", r.Name)
 	}
 	delete(s.Archives, r.Name)
+	s.Wishes.Trim = Wish{} // Its operator meant to keep those commands in the archive.
 	s.forgetExpiry()
 	s.dropCopied()
 	return Verdict{}

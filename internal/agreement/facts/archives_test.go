@@ -43,8 +43,8 @@ func TestNoTrimPassesARegisteredArchive(t *testing.T) {
 			t.Fatalf("%T%+[1]v: the refusal is %q, and the log is deleted before %d", step.motion, refusal, d.State.DeletedBefore())
 		}
 	}
-	for i := range MaxArchives + 1 {
-		if err := decide(t, &d, RegisterArchive{Name: fmt.Sprint(i), ID: fmt.Sprint(i)}); (err != nil) != (i == MaxArchives) {
+	for i := range maxArchives + 1 {
+		if err := decide(t, &d, RegisterArchive{Name: fmt.Sprint(i), ID: fmt.Sprint(i)}); (err != nil) != (i == maxArchives) {
 			t.Errorf("archive %d: %v", i, err)
 		}
 	}

@@ -52,7 +52,8 @@ type State struct {
 	RosterVouched uint64 `json:"rosterVouched,omitempty"`
 	// Archives has those that are registered.
 	Archives Archives `json:"archives,omitempty"`
-	// Inquiry is what waits for a look at them.
+	// Wishes are the deletions that wait for an archive's writer, and Inquiry has them in format 6.
+	Wishes  Wishes  `json:"wishes,omitzero"`
 	Inquiry Inquiry `json:"inquiry,omitzero"`
 	// Replaced has the snapshots that wait for them, oldest first.
 	Replaced []Replaced `json:"replaced,omitempty"`
@@ -99,6 +100,8 @@ var kinds = index(
 	kindOf[ReportArchive](),
 	kindOf[ReleaseArchive](),
 	kindOf[NoteCopies](),
+	kindOf[Clear](),
+	kindOf[CancelTrim](),
 	kindOf[Inquire](),
 	kindOf[ConfirmArchive](),
 )
@@ -232,10 +235,7 @@ func (s State) clone() (c State) {
 }
 
 // Encode returns the docket as it is stored.
-func (d Docket) Encode() []byte {
-	d.State.forgetRemarks()
-	return encode(d)
-}
+func (d Docket) Encode() []byte { return encode(d) }
 
 // Decode reads what Docket.Encode returned.
 func Decode(data []byte) (d Docket, err error) {

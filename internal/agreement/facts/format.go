@@ -13,9 +13,14 @@ type Finalize struct {
 // Kind implements Motion.
 func (Finalize) Kind() string { return "finalize" }
 
-func (f Finalize) apply(s *State, _ stream.Header) Verdict {
+func (f Finalize) apply(s *State, block stream.Header) Verdict {
+	if f.Format >= stream.Format7 && !s.recordsWishes() {
+		if verdict := CheckOnlyOne(s.Archives.Names()); verdict.Refusal != "" {
+			return verdict
+		}
+		s.adoptInquiry(block)
+	}
 	if f.Format > s.FormatInForce() {
-		s.forgetRemarks()
 		s.Format = f.Format
 	}
 	return Verdict{}

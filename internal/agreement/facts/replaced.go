@@ -23,7 +23,7 @@ type Replaced struct {
 func NumberOf(s stream.Snapshot) uint64 { return s.ChunkHeader(0).Number }
 
 func (s *State) holdForArchives(replaced Snapshot, block stream.Header) {
-	if s.needsLooks(block.Format) {
+	if block.Format >= stream.Format6 && len(s.Archives) > 0 {
 		s.Replaced = append(s.Replaced[max(len(s.Replaced)+1-MaxReplaced, 0):], Replaced{Snapshot: replaced})
 	}
 }

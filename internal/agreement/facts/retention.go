@@ -64,13 +64,15 @@ func (r Retain) apply(s *State, _ stream.Header) Verdict {
 }
 
 // Expire deletes the commands before an index, which every core's retention has passed,
-// or as many of them as the lines and the archives can spare.
+// or as many of them as the lines can spare. Beside a registered archive it only records a Wish.
 type Expire struct {
 	// Version is that of the retentions, and Generation that of the list of cores, by which it was worked out.
 	Version    uint64 `json:"version"`
 	Generation uint64 `json:"generation,omitempty"`
 	Before     uint64 `json:"before"`
 	Reach      Reach  `json:"reach,omitempty"`
+	// Urgent is as in a Wish. It needs format 7.
+	Urgent bool `json:"urgent,omitempty"`
 }
 
 // Kind implements Motion.
@@ -80,15 +82,41 @@ func (e Expire) apply(s *State, block stream.Header) Verdict {
 	if e.Version != s.KeepsVersion || e.Generation != s.Cores.Generation {
 		return refuse(Overtaken, "the cores or their retentions have changed meanwhile")
 	}
-	floor, _ := s.Current().Floor(e.Reach)
-	before := min(e.Before, floor, block.NextIndex())
-	if s.needsLooks(block.Format) && before > s.expiring() {
-		s.Inquiry.Expiring, s.Inquiry.Reach = before, e.Reach
+	wish := e.wish(*s, block)
+	switch {
+	case !s.recordsWishes():
+		s.ExpiredBefore = max(s.ExpiredBefore, s.expireOnLooks(wish.Before, e.Reach, block))
+	case len(s.Archives) == 0:
+		s.ExpiredBefore = max(s.ExpiredBefore, wish.Before)
+	case e.Advances(*s, block):
+		s.Wishes.Expiry = wish
 	}
-	s.endOldLooks(block.Time)
-	s.ExpiredBefore = max(s.ExpiredBefore, min(before, s.expirable(block.Format)))
 	s.ReleasedBefore = max(s.ReleasedBefore, s.ExpiredBefore)
 	return Verdict{}
+}
+
+func (e Expire) wish(s State, block stream.Header) Wish {
+	floor, _ := s.Current().Floor(e.Reach)
+	return Wish{
+		Before: min(e.Before, floor, block.NextIndex()), Reach: e.Reach,
+		Restores: block.Restores, Generation: e.Generation, Urgent: e.Urgent,
+	}
+}
+
+// Advances reports whether the motion is worth proposing after a block.
+func (e Expire) Advances(s State, block stream.Header) bool {
+	wish, deleted := e.wish(s, block), max(s.DeletedBefore(), 1)
+	switch {
+	case wish.Before <= deleted:
+		return false
+	case len(s.Archives) == 0:
+		return true
+	case s.recordsWishes():
+		open := s.OpenWishes(block).Expiry
+		return wish.Before > s.dueToLines(open) || wish.Urgent && !open.Urgent
+	default: // In format 5 it would delete on the word of a report.
+		return s.needsLooks(block.Format) && (wish.Before > s.expiring() || s.expirable(block.Format) > deleted)
+	}
 }
 
 // Lack moves the trim point up to where the logs of an upgraded cluster begin. It deletes nothing.

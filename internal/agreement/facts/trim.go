@@ -61,16 +61,25 @@ func (s State) Current() State {
 }
 
 // Trim gives up the commands before an index for good, or all so far if it is past the end.
+// Beside a registered archive it only records a Wish.
 type Trim struct {
 	Before uint64 `json:"before"`
 	// PastSnapshot lets it take commands after a line's newest snapshot.
 	PastSnapshot bool `json:"pastSnapshot,omitempty"`
-	// AskedIn is the block of an Inquire that came after the operator's call, or 0.
+	// AskedIn is for format 6: the block of an Inquire that came after the operator's call, or 0.
 	AskedIn uint64 `json:"askedIn,omitempty"`
 }
 
 // Kind implements Motion.
 func (Trim) Kind() string { return "trim" }
+
+// Reach returns how far it may go into the lines' commands.
+func (t Trim) Reach() Reach {
+	if t.PastSnapshot {
+		return PastSnapshots
+	}
+	return ToNewest
+}
 
 func (t Trim) apply(s *State, block stream.Header) Verdict {
 	before := min(t.Before, block.NextIndex())
@@ -84,13 +93,7 @@ func (t Trim) apply(s *State, block stream.Header) Verdict {
 	floor, holders := s.Floor(ToNewest)
 	switch {
 	case t.PastSnapshot || before <= max(floor, s.DeletedBefore()):
-		if s.needsLooks(block.Format) && before > max(s.DeletedBefore(), 1) {
-			if verdict := s.checkLooks(before, t.AskedIn); verdict.Refusal != "" {
-				return verdict
-			}
-		}
-		s.TrimmedBefore, s.ReleasedBefore = max(s.TrimmedBefore, before), max(s.ReleasedBefore, before)
-		return Verdict{}
+		return t.grant(s, before, block)
 	case floor == 1:
 		return refuse(Needed, "nothing was trimmed: %s has no snapshot left, and new depots need the whole log; "+
 			"publish one, run 'tidewater snapshots retire', or add --past-snapshot", LineName(holders[0]))
@@ -98,6 +101,24 @@ func (t Trim) apply(s *State, block stream.Header) Verdict {
 		return refuse(Needed, "nothing was trimmed: in %s the newest snapshot here is at index %d, and new depots need all after it; "+
 			"trim before %d, publish a newer snapshot, run 'tidewater snapshots retire', or add --past-snapshot", LineName(holders[0]), floor-1, floor)
 	}
+}
+
+// grant is for a trim that the lines and the archives' reports allow.
+func (t Trim) grant(s *State, before uint64, block stream.Header) Verdict {
+	switch {
+	case len(s.Archives) == 0 || before <= max(s.DeletedBefore(), 1):
+	case s.recordsWishes():
+		if before > s.dueToLines(s.OpenWishes(block).Trim) {
+			s.Wishes.Trim = Wish{Before: before, Reach: t.Reach(), Restores: block.Restores}
+		}
+		return Verdict{}
+	case s.needsLooks(block.Format):
+		if verdict := s.checkLooks(before, t.AskedIn); verdict.Refusal != "" {
+			return verdict
+		}
+	}
+	s.TrimmedBefore, s.ReleasedBefore = max(s.TrimmedBefore, before), max(s.ReleasedBefore, before)
+	return Verdict{}
 }
 
 // Release is in logs of formats 3 and 4. It let each core's own retention take the

@@ -53,7 +53,7 @@ func (r Report) CheckCores(format uint32) error {
 	case r.Voting <= r.Cores/2:
 		return fmt.Errorf("only %d of %d cores answer and vote; see tidewater status", r.Voting, r.Cores)
 	}
-	return nil
+	return r.checkArchives(format)
 }
 
 // CannotRead says, a line for each, who cannot read a format or may not. The report must have the fleet.

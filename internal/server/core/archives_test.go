@@ -18,6 +18,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -326,7 +327,7 @@ func TestOnlyTheRegisteredPlaceOfAnArchiveReleasesCommands(t *testing.T) {
 			}
 			c.must(write("main"))
 			c.checkArchive(moved, 1)
-			c.must(c.trimBeside(moved, 6))
+			c.trimByWriter(moved, 6)
 		})
 	}
 }
@@ -351,7 +352,7 @@ func TestARestoreDoesNotUndoTheMoveOfAnArchive(t *testing.T) {
 		}
 		c.archiveOnce(moved)
 		c.checkArchive(moved, 1)
-		c.must(c.trimBeside(moved, 5))
+		c.trimByWriter(moved, 5)
 	})
 }
 
@@ -499,7 +500,8 @@ func TestACopyFromBeforeTheUpgradeReleasesNoCommands(t *testing.T) {
 		c.submitApart(c.dial(), 3)
 		writer := c.archiver(copied)
 		writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history"}
-		if _, err := writer.Once(c.ctx); err == nil || c.trimBeside(copied, 3) == nil {
+		_ = c.trim(3, true) // It waits, or is refused.
+		if _, err := writer.Once(c.ctx); err == nil || c.wrongExpiry() != nil {
 			t.Errorf("the copy has passed for the original: %v", err)
 		}
 	})
@@ -510,128 +512,6 @@ func deleteObjects(objects *archivetest.Store, part string) {
 	left := objects.Objects()
 	maps.DeleteFunc(left, func(name string, _ []byte) bool { return strings.Contains(name, part) })
 	objects.SetObjects(left)
-}
-
-// trimBeside trims as the command line does on a machine where the registered location leads to a store.
-func (c *cluster) trimBeside(objects archive.Store, before uint64) error {
-	open := func(string) (archive.Store, error) { return objects, nil }
-	return c.remoteAs(identity.Operator).ConfirmDuring(c.ctx, before, open, func(*v1.Archive) {},
-		func(context.Context) error { return c.trim(before, true) })
-}
-
-func TestTheCoresDeleteNothingThatAnArchiveHasLostSinceItsReport(t *testing.T) {
-	type objects = map[string][]byte
-	for name, lose := range map[string]func(s *archivetest.Store, earlier objects){
-		"put back": (*archivetest.Store).SetObjects,
-		"emptied":  func(s *archivetest.Store, _ objects) { s.SetObjects(nil) },
-		"without its id": func(s *archivetest.Store, earlier objects) {
-			delete(earlier, "archive")
-			s.SetObjects(earlier)
-		},
-		"with a hole": func(s *archivetest.Store, earlier objects) {
-			for name := range earlier {
-				if strings.Contains(name, "/blocks/") {
-					deleteObjects(s, name)
-				}
-			}
-		},
-	} {
-		virtual.Run(t, name, func(t *testing.T) {
-			c, objects := newCluster(t, 1), new(archivetest.Store)
-			c.archiveOnce(objects)
-			earlier := objects.Objects()
-			c.submitApart(c.dial(), 6)
-			c.archiveOnce(objects)
-			whole := objects.Objects()
-			lose(objects, earlier)
-			if c.trim(3, true) == nil || c.trimBeside(objects, 3) == nil {
-				t.Fatal("the cores have trimmed what the archive no longer has")
-			}
-			c.retainOnAll(store.Retention{Age: 2 * time.Second})
-			time.Sleep(30 * time.Second)
-			c.check(0, 1)
-
-			objects.SetObjects(whole)
-			c.must(c.trimBeside(objects, 3))
-			c.archiveOnce(objects)
-			c.awaitOldest(0, 6)
-		})
-	}
-}
-
-func TestALookAtAnArchiveServesOnlyTheTrimThatAskedForIt(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c, objects := newCluster(t, 3), new(archivetest.Store)
-		c.submitApart(c.dial(), 6)
-		c.archiveOnce(objects)
-		c.must(c.trimBeside(objects, 2))
-		objects.SetObjects(nil)
-		if err := c.trim(4, true); err == nil || !strings.Contains(err.Error(), "nobody has confirmed") {
-			t.Errorf("the second trim: %v", err)
-		}
-		c.retainOnAll(store.Retention{Age: 2 * time.Second})
-		time.Sleep(30 * time.Second)
-		c.check(0, 2)
-	})
-}
-
-func TestUndoneCommandsInAnArchiveDoNotPassForThoseInTheirPlace(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c, objects := newCluster(t, 1), new(archivetest.Store)
-		client := c.dial()
-		c.submitApart(client, 1)
-		c.archiveOnce(objects)
-		c.awaitStored(0)
-		disk := c.disks[0].Snapshot(dataDir)
-		c.submitApart(client, 6)
-		client.Close()
-		c.archiveOnce(objects)
-		undone := objects.Objects()
-		maps.DeleteFunc(c.committed, func(index uint64, _ string) bool { return index > 1 })
-		c.blackout(disk)
-		c.submitApart(c.dial(), 4)
-		c.archiveOnce(objects)
-		objects.SetObjects(undone)
-		if err := c.trimBeside(objects, 4); err == nil || !strings.Contains(err.Error(), "only the commands up to 1;") {
-			t.Error(err)
-		}
-	})
-}
-
-func (c *cluster) archiveFar(objects archive.Store) {
-	c.t.Helper()
-	c.archiveFarBeside(objects, new(archivetest.Store))
-}
-
-// archiveFarBeside runs on a machine where the other archive's location leads to a store.
-func (c *cluster) archiveFarBeside(objects, other archive.Store) {
-	c.t.Helper()
-	w := c.archiver(objects)
-	open := func(string) (archive.Store, error) { return other, nil }
-	w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/far", Name: "far", Open: open}
-	_, err := w.Once(c.ctx)
-	c.must(err)
-}
-
-// confirmOnlyOneOf leaves a retention waiting for a look at the far archive, a minute after that at the near one.
-func (c *cluster) confirmOnlyOneOf(near, far archive.Store) {
-	c.submitApart(c.dial(), 6)
-	c.archiveOnce(near)
-	c.archiveFar(far)
-	c.retainOnAll(store.Retention{Age: 2 * time.Second})
-	time.Sleep(30 * time.Second)
-	c.archiveOnce(near)
-	time.Sleep(time.Minute)
-	c.check(0, 1)
-}
-
-func TestARetentionGoesOnThoughTwoArchivesWritersNeverRunAtOnce(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c, near, far := newCluster(t, 1), new(archivetest.Store), new(archivetest.Store)
-		c.confirmOnlyOneOf(near, far)
-		c.archiveFarBeside(far, near)
-		c.awaitOldest(0, 6)
-	})
 }
 
 func TestAnIdleFollowerRepeatsAClaimThatAnotherWriterHasTakenBack(t *testing.T) {
@@ -720,7 +600,7 @@ func TestTheCoresTellThatAnArchiveWasPutBackToBeforeARestore(t *testing.T) {
 		c.archiveOnce(objects)
 		c.must(cores.CheckReach(c.ctx, objects))
 		objects.SetObjects(undone)
-		if err := cores.CheckReach(c.ctx, objects); err == nil || c.trimBeside(objects, 4) == nil {
+		if err := cores.CheckReach(c.ctx, objects); err == nil || c.trim(4, true) == nil {
 			t.Errorf("undone commands have passed for the live ones: %v", err)
 		}
 	})
@@ -773,18 +653,6 @@ func TestARefusedWriterDoesNotPassForThatOfTheRegisteredArchive(t *testing.T) {
 	})
 }
 
-func TestATrimWaitsForAWriterWhoseStoreIsSlow(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		c.submitApart(c.dial(), 3)
-		objects := c.startArchiving()
-		time.Sleep(time.Second)
-		objects.Before(func(string, string) error { time.Sleep(time.Second); return nil })
-		defer objects.Before(nil)
-		c.must(c.trimBeside(new(archivetest.Store), 3))
-	})
-}
-
 func TestReplacedSnapshotsOutlastARefillOfEveryCore(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
@@ -828,7 +696,7 @@ func TestAWriterDoesNotBeginAHalfCopiedArchiveAnew(t *testing.T) {
 			client := c.dial()
 			c.submitApart(client, 5)
 			c.archiveOnce(objects)
-			c.must(c.trimBeside(objects, 4))
+			c.trimByWriter(objects, 4)
 			whole := objects.Objects()
 			if way == "moved" {
 				objects = copyOf(objects)
@@ -855,4 +723,33 @@ func TestAWriterDoesNotBeginAHalfCopiedArchiveAnew(t *testing.T) {
 			c.checkArchive(objects, first)
 		})
 	}
+}
+
+func TestAFollowerHasAQuietArchiveSignedAnewAfterARevocation(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute))) // A run without commands ends with a minute.
+		c := newCluster(t, 3)
+		objects := c.startArchiving()
+		time.Sleep(5 * time.Second)
+		stolen := identity.EffectiveAt(time.Now())
+		time.Sleep(5 * time.Second)
+		c.submitApart(c.dial(), 2)
+		time.Sleep(10 * time.Second)
+		before := copyOf(objects)
+		revocation, err := c.authority.Revoke("core-1", stolen)
+		c.must(err)
+		operator := admin.Client{Credentials: c.authority.Credentials(identity.Operator, "operator"), Network: c.net}
+		_, err = operator.Credentials.AddRevocations(revocation)
+		c.must(errors.Join(err, operator.Revoke(c.ctx, c.addresses[1:], revocation)[0].Err))
+		c.stop(0)
+		time.Sleep(15 * time.Second)
+		if _, err := archive.OpenHistory(c.ctx, before, 0, operator.Credentials); err == nil {
+			t.Error("the revoked core had not signed the archive's end")
+		}
+		_, err = archive.OpenHistory(c.ctx, objects, 0, operator.Credentials)
+		c.must(err)
+		c.submit(c.dial(), 2, 10)
+		time.Sleep(10 * time.Second)
+		c.checkArchive(objects, 1)
+	})
 }

@@ -32,7 +32,7 @@ func (c *Core) newSteward() *steward.Steward {
 		Announce:     func(catalog stream.Catalog, fetching bool) { c.relay.OfferCatalog(catalog, fetching) },
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
 		LingerFor:    func() time.Duration { return snapshot.LingerFor },
-		Tight:        c.diskIsTight, Hold: c.subscriptionsHold, HasOldCore: c.hasOldCore,
+		Tight:        c.diskIsTight, Hold: c.subscriptionsHold,
 	})
 }
 

@@ -31,7 +31,7 @@ func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error 
 	if warning == "" {
 		return nil
 	}
-	const advice = "; nothing was trimmed; if that is what you want, set confirmed, or run 'trim --yes' of a release after v0.4.0"
+	const advice = "; nothing was trimmed; if that is what you want, set confirmed, or run 'tidewater trim --yes'"
 	return facts.Verdict{Refusal: facts.Needed, Text: strings.NewReplacer(":\n  ", ": ", "\n  ", "; ", "\n", "; ").Replace(warning) + advice}.Err()
 }
 

@@ -83,8 +83,6 @@ func (b *bed) Confirm(context.Context, facts.Question, archive.Finding) error {
 
 func (b *bed) Caller() *identity.Credentials { return b.operator }
 
-func (*bed) ConfirmOthers(context.Context, string) error { return nil }
-
 func (b *bed) NoteCopies(context.Context, string, []stream.Snapshot) error {
 	return errors.New("none was replaced")
 }

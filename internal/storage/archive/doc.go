@@ -10,6 +10,7 @@
 //	revocations/SHA256
 //	RANK-EPOCH/manifest                  one folder for each format or restore, with a receipt beside it
 //	RANK-EPOCH/starts/START              where a writer began, or the retention has cut; see readStart
+//	RANK-EPOCH/earlier/RANK-EPOCH        an epoch that the archive must have too
 //	RANK-EPOCH/end                       how far a writer has come
 //	RANK-EPOCH/checkpoints/BLOCK-…       each with a receipt beside it
 //	RANK-EPOCH/snapshots/INDEX-…_SHA256  likewise
@@ -25,4 +26,5 @@
 //     A witness is written after its object, and is moved or removed before it.
 //   - A cluster is told only of runs that are stored, in a store that still has the id under which it was registered.
 //     An id stands for one place, so a copy gets another.
+//   - The cluster deletes only what the writer has just found in that store: see answer.go.
 package archive

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
@@ -216,20 +215,6 @@ func TestANewArchiveBeginsInAFolderThatWasEmptiedButForItsDotFiles(t *testing.T)
 	must(0, os.Mkdir(filepath.Join(folder, "places"), 0o700))(t) // A copy may begin so.
 	if err := b.writeUnregistered(inFolder); err == nil || !strings.Contains(err.Error(), "lacks the commands 1 to 16") {
 		t.Fatal(err)
-	}
-}
-
-func TestVerifyNoticesThatACopyLacksAllOfAnEpoch(t *testing.T) {
-	for name, lacks := range map[string]string{"the only one": `.`, "an earlier one": `^0+1-\d+`} {
-		t.Run(name, func(t *testing.T) {
-			b := newTrimmedBed(t, lacks != `.`, 9)
-			b.store.SetObjects(cutCopies(b.store.Objects(), lacks)[" "+lacks])
-			var failure error
-			if b.writeUnregistered() == nil && b.verify().Err() == nil && b.history().Oldest.NextIndex > 1 {
-				failure = fmt.Errorf("the writer and verify pass an archive that now begins at %d", b.history().Oldest.NextIndex)
-			}
-			knownbug.Always(t, "`verify` passes a copy of an archive that lacks all of its first epochs", failure)
-		})
 	}
 }
 

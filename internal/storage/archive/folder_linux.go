@@ -9,10 +9,19 @@ import (
 )
 
 // Stamp implements Store. Two new volumes may give a file the same number, but no program can set its time of birth.
+// Where there is none, the time of its last change serves, which no program can set either. A chmod then makes it a copy.
 func (f Folder) Stamp(_ context.Context, name string) (string, error) {
 	var info unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, f.path(name), 0, unix.STATX_INO|unix.STATX_BTIME, &info); err != nil {
+	if err := unix.Statx(unix.AT_FDCWD, f.path(name), 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &info); err != nil {
 		return "", &fs.PathError{Op: "statx", Path: f.path(name), Err: err}
 	}
-	return fmt.Sprint(info.Ino, info.Btime.Sec, info.Btime.Nsec), nil
+	return stampOf(info), nil
+}
+
+func stampOf(info unix.Statx_t) string {
+	at := info.Btime
+	if info.Mask&unix.STATX_BTIME == 0 {
+		at = info.Ctime
+	}
+	return fmt.Sprint(info.Ino, at.Sec, at.Nsec)
 }

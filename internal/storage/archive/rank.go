@@ -67,7 +67,7 @@ func (s *session) checkRank(ctx context.Context) error {
 		return s.overrule(ctx, rivals)
 	}
 	err = refuse("%s has a history that replaced the one that the cores go on with, so a restore from it "+
-		"would take the wrong one; register a new archive, and release this one", s.Store)
+		"would take the wrong one; begin a new archive, with --register and --replace", s.Store)
 	return errors.Join(err, s.report(ctx, stream.Header{}, err.Error()))
 }
 

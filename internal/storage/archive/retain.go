@@ -200,7 +200,10 @@ func (e *epoch) deleteRuns(ctx context.Context, isPast func(branch branchName, f
 
 // remove deletes a whole epoch. Its manifest goes last, so the next writer finishes what a crash has left.
 func (e *epoch) remove(ctx context.Context, end Point) error {
-	if err := errors.Join(e.store.Delete(ctx, e.receipt()), e.moveStart(ctx, end)); err != nil {
+	if err := errors.Join(e.store.Delete(ctx, e.receipt()), e.deleteWitnesses(ctx)); err != nil {
+		return err
+	}
+	if err := e.moveStart(ctx, end); err != nil {
 		return err
 	}
 	snapshots, err := listWithReceipts(ctx, e.store, e.snapshots(), parseSnapshot)

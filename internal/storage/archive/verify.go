@@ -66,7 +66,7 @@ type verifier struct {
 func (a *Archive) Verify(ctx context.Context, progress func(done, end Point)) (Report, error) {
 	v := verifier{progress: progress, budget: math.MaxInt64}
 	for _, folder := range a.epochs {
-		if err := v.checkFolder(ctx, a, folder); err != nil {
+		if err := errors.Join(v.checkWitnesses(ctx, a, folder), v.checkFolder(ctx, a, folder)); err != nil {
 			return v.Report, err
 		}
 	}

@@ -57,12 +57,10 @@ type Writer struct {
 	id string
 	// unmarked has the names of the marks of its place, until those are stored.
 	unmarked []string
-	// answeredAt is when the writer last left no question of the cluster open.
-	answeredAt time.Time
 	claim
 }
 
-// Registry is a cluster's record of its archives.
+// Registry is a cluster's record of its archive.
 type Registry interface {
 	// Caller returns the writer's credentials.
 	Caller() *identity.Credentials
@@ -73,10 +71,8 @@ type Registry interface {
 	Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error
 	// Standing returns what the cluster holds of an archive, which is nothing unless that is registered.
 	Standing(ctx context.Context, id string) (Standing, error)
-	// Confirm answers a question with what a look has found since.
+	// Confirm answers a question with what the writer has found in its store since. The cores then delete that.
 	Confirm(ctx context.Context, q facts.Question, found Finding) error
-	// ConfirmOthers answers for the archives beside one, as far as their stores can be read from here.
-	ConfirmOthers(ctx context.Context, id string) error
 	// NoteCopies says that an archive has some of a Head's replaced snapshots.
 	NoteCopies(ctx context.Context, id string, copied []stream.Snapshot) error
 }
@@ -87,7 +83,7 @@ type Standing struct {
 	Claimed uint64
 	// Reported says that a writer has ever reported, even if it has taken its claim back.
 	Reported bool
-	// Question is zero unless a look is due.
+	// Question is zero unless a deletion waits for the writer.
 	Question facts.Question
 }
 
@@ -196,13 +192,13 @@ func (s *session) once(ctx context.Context) error {
 	}
 	problem = errors.Join(s.survey(ctx), s.storeCheckpoint(ctx, s.head.Last.Number), problem)
 	if err = s.noteProgress(ctx, textOf(problem)); err == nil {
-		err = s.answerForAll(ctx)
+		err = s.answer(ctx)
 	}
 	if err != nil || problem != nil {
 		return s.makeRoom(ctx, cmp.Or(problem, err))
 	}
 	err = errors.Join(s.expire(ctx, s.head), s.askForCheckpoint(ctx))
-	if problem := errors.Join(s.reachBack(ctx), s.recordSpan(ctx, false)); problem != nil {
+	if problem := errors.Join(s.reachBack(ctx), s.recordSpan(ctx, false), s.witnessEarlierEpochs(ctx)); problem != nil {
 		return errors.Join(err, problem, s.noteProgress(ctx, problem.Error()))
 	}
 	return err
@@ -228,7 +224,7 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 	s.logger().Info("following", "archive", s.Store.String(), "epoch", s.Epoch, "from", s.resumeAfter.NextIndex)
 	group, ctx := errgroup.WithContext(ctx)
 	extras, holes, notes := &trouble{logger: s.logger()}, &trouble{logger: s.logger()}, &trouble{logger: s.logger()}
-	looks := &trouble{logger: s.logger()}
+	answers := &trouble{logger: s.logger()}
 	repeat := func(t *trouble, pause func(took time.Duration) time.Duration, job func() error) {
 		group.Go(func() error {
 			for began := time.Now(); ; began = time.Now() {
@@ -249,13 +245,15 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 
 	group.Go(func() error { return s.extend(ctx, Forever) })
 	repeat(extras, often, func() error { return s.tend(ctx) })
-	repeat(holes, seldom, func() error { return errors.Join(s.recordSpan(ctx, true), s.reassure(ctx), s.reachBack(ctx)) })
-	repeat(looks, often, func() error { return s.answer(ctx) })
+	repeat(holes, seldom, func() error {
+		return errors.Join(s.recordSpan(ctx, true), s.reassure(ctx), s.reachBack(ctx), s.witnessEarlierEpochs(ctx))
+	})
+	repeat(answers, often, func() error { return s.answer(ctx) })
 	repeat(notes, often, func() error {
 		if s.stored.Load() {
 			blocks.note(nil)
 		}
-		return s.noteProgress(ctx, cmp.Or(holes.String(), extras.String(), looks.String()))
+		return s.noteProgress(ctx, cmp.Or(holes.String(), extras.String(), answers.String()))
 	})
 	return group.Wait()
 }

@@ -22,17 +22,14 @@ func originMark(id, kind, value string) string {
 	return fmt.Sprintf("%s/%s-%s_%x", writersFolder, Origin(id), kind, sha256.Sum256([]byte(value)))
 }
 
-// missingMarks returns those of this writer that the store lacks. One that only looks needs none for its credentials.
+// missingMarks returns those of this writer that the store lacks.
 func (w *Writer) missingMarks(ctx context.Context, id string) (missing []string, _ error) {
 	host, err := w.Store.Host()
 	if err != nil {
 		return nil, err
 	}
-	marks := []string{hostMark(id, host)}
-	if w.Registry != nil {
-		marks = append(marks, writerMark(id, identity.FoldName(w.Registry.Caller().Self().Name)))
-	}
-	for _, mark := range marks {
+	name := identity.FoldName(w.Registry.Caller().Self().Name)
+	for _, mark := range []string{hostMark(id, host), writerMark(id, name)} {
 		found, err := has(ctx, w.Store, mark)
 		if err != nil {
 			return nil, err

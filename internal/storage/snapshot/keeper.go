@@ -62,8 +62,6 @@ type Host struct {
 	// Tight is as in trim.Survey, and Hold asks the fleet. Both are nil where there is none.
 	Tight func() bool
 	Hold  func(context.Context, facts.State) trim.Hold
-	// HasOldCore asks whether a core of v0.4.0 runs. It is called only if an archive is registered.
-	HasOldCore func(context.Context) bool
 }
 
 // Config describes a Keeper.
@@ -109,7 +107,6 @@ type Keeper struct {
 	follower  *trim.Follower
 	// askAt is when the fleet may next be asked for its Hold. It belongs to the chores.
 	askAt time.Duration
-	remarking
 
 	mu        sync.Mutex // guards all below
 	inventory *Inventory
@@ -158,6 +155,7 @@ func (k *Keeper) doChores(ctx context.Context) {
 		k.sweep(ctx)
 		k.restock(ctx)
 		k.retain(ctx)
+		k.tendInquiry(ctx)
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// lookPatience is how long a call for a trim waits for looks at the archives.
-const lookPatience = 3 * stream.Promise
+// writerPatience is how long a call for a trim waits for the archive's writer. The trim goes on waiting without it.
+const writerPatience = 3 * stream.Promise
 
 // After it has asked the fleet, a retention rests so many times as long as that took, up to a limit.
 const askRestRatio, longestAskRest = 20, 5 * stream.Promise
@@ -30,18 +30,10 @@ type trimming struct {
 	failing       bool
 	// informed says that a majority has been found to have nothing of format 2 left to inherit.
 	informed bool
-	// unanswered is that of the last trim whose patience has ended, at unansweredAt.
-	unanswered   inquiry
-	unansweredAt time.Duration
 }
 
-// inquiry is a trim's question. It is in the block askedIn, and no look that answers it began before askedAt.
-type inquiry struct {
-	before, askedIn uint64
-	askedAt         time.Duration
-}
-
-// Trim has every core give up the commands before an index, unless a line needs them.
+// Trim has every core give up the commands before an index, unless a line needs them. Beside a registered archive it
+// fails if that one's writer does not make the trim soon.
 func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool) (oldestIndex uint64, err error) {
 	if !pastSnapshot {
 		err = k.awaitInheritance(ctx)
@@ -49,11 +41,16 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err != nil {
 		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
 	}
-	if floor, lost := floorOfLost(k.state(), k.finder(ctx)); beforeIndex > floor && !pastSnapshot {
-		return 0, facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
-			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
+	motion := facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}
+	err = k.decideTrim(ctx, motion)
+	wished := min(beforeIndex, k.state().WaitingTrim(k.Log.Last()))
+	if isRefusal(err, facts.Unseen) {
+		wished, err = k.inquire(ctx, motion)
 	}
-	if err := k.decideTrim(ctx, facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}); err != nil {
+	if err == nil {
+		err = k.awaitWriter(ctx, wished)
+	}
+	if err != nil {
 		return 0, err
 	}
 	if err := k.applyTrim(); err != nil {
@@ -63,52 +60,56 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	return min(oldest.FirstIndex, max(k.state().TrimPoint(), 1)), err
 }
 
-// decideTrim has the registered archives looked at first, if the trim needs that.
+// decideTrim first refuses what the facts would wrongly grant.
 func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
-	err := k.proposeTrim(ctx, motion)
-	if !isUnseen(err) {
-		return err
+	state := k.state()
+	if len(state.Archives) > 0 && state.FormatInForce() < stream.Format6 {
+		return errors.New("nothing was trimmed: beside a registered archive, a trim needs format 6 or later; run 'tidewater finalize'")
 	}
-	asked, err := k.inquire(ctx, motion.Before)
-	if err != nil {
-		return err
+	if floor, lost := floorOfLost(state, k.finder(ctx)); motion.Before > floor && !motion.PastSnapshot {
+		return facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
+			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
 	}
-	motion.AskedIn = asked.askedIn
-	due := k.now() + lookPatience
-	for !k.state().AskedArchives().HaveAnswered(motion.AskedIn) && k.now() < due {
+	return decideAsSeen(ctx, k, motion)
+}
+
+func isRefusal(err error, why facts.Refusal) bool {
+	refused, is := errors.AsType[*facts.RefusedError](err)
+	return is && refused.Refusal == why
+}
+
+// awaitWriter returns nil once the commands before an index are deleted.
+func (k *Keeper) awaitWriter(ctx context.Context, before uint64) error {
+	due := k.now() + writerPatience
+	for k.state().DeletedBefore() < before && k.now() < due {
 		if err := k.Tasks.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
-	if err = k.proposeTrim(ctx, motion); isUnseen(err) {
-		k.mu.Lock()
-		k.unanswered, k.unansweredAt = asked, k.now()
-		k.mu.Unlock()
+	switch state := k.state(); {
+	case state.DeletedBefore() >= before:
+		return nil
+	case state.WaitingTrim(k.Log.Last()) >= before:
+		return errors.New("the trim is on record, and waits for the archive's writer; the next run of 'tidewater archive' makes it")
+	default:
+		return errors.New("the trim has not been made; run 'tidewater archive', and then this again")
 	}
-	return err
 }
 
-func isUnseen(err error) bool {
-	refused, is := errors.AsType[*facts.RefusedError](err)
-	return is && refused.Refusal == facts.Unseen
-}
-
-// inquire puts a trim's question. A repeat keeps the last one, but no number of repeats keeps it beyond a look's life.
-func (k *Keeper) inquire(ctx context.Context, before uint64) (inquiry, error) {
-	now := k.now()
-	k.mu.Lock()
-	last, since := k.unanswered, now-k.unansweredAt
-	k.mu.Unlock()
-	if last.before == before && since < facts.RepeatWithin && now-last.askedAt < facts.LookLife {
-		return last, nil
-	}
+// Clear takes the answer of an archive's writer, and deletes what has waited for it. A wish may be days old, so this
+// asks again what the snapshots and the subscriptions need.
+func (k *Keeper) Clear(ctx context.Context, answer facts.Clear) error {
 	state := k.state()
-	var question facts.Motion = facts.Inquire{Before: before}
-	if state.TakesRemarks() {
-		question = facts.Remark{Inquire: &facts.Inquire{Before: before}}.Motion()
+	open, floorOf := state.OpenWishes(k.Log.Last()), Floor(k.finder(ctx))
+	limit := func(w facts.Wish) uint64 {
+		floor, _ := floorOf(state.Current(), w.Reach)
+		return min(w.Before, floor)
 	}
-	err := k.decide(ctx, question)
-	return inquiry{before, k.state().Inquiry.AskedIn, now}, err
+	answer.TrimBefore, answer.ExpireBefore = limit(open.Trim), limit(open.Expiry)
+	if answer.ExpireBefore > 0 && !open.Expiry.Urgent && k.Hold != nil {
+		answer.ExpireBefore = min(answer.ExpireBefore, k.Hold(ctx, state).Floor)
+	}
+	return k.decide(ctx, answer)
 }
 
 // finder returns a function that asks whether any core has a snapshot. Its calls share one wait.
@@ -135,7 +136,6 @@ func (k *Keeper) retain(ctx context.Context) {
 	survey := k.Survey()
 	// A core that refills proposes nothing, nor does one of v0.4.0. So the leader acts for those, once they are low.
 	survey.Tight = k.Tight != nil && (k.Tight() && k.Away() == "" || survey.Leading && survey.AnyLow)
-	survey.ByRemark = k.retainsByRemark(ctx, survey)
 	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, k.Tasks.Now())
 	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
 	if k.Hold != nil && survey.AsksSubscriptions(plan) {
@@ -149,12 +149,7 @@ func (k *Keeper) retain(ctx context.Context) {
 	if plan.Motion == nil || k.awaitInheritance(ctx) != nil {
 		return
 	}
-	// Whatever the verdict, the next round goes by the facts.
-	if expire, expires := plan.Motion.(facts.Expire); expires && survey.ByRemark {
-		_ = k.expireByRemark(ctx, expire)
-	} else {
-		_ = k.decide(ctx, plan.Motion)
-	}
+	_ = k.decide(ctx, plan.Motion) // Whatever the verdict, the next round goes by the facts.
 }
 
 // limitToSubscriptions lets a plan delete only on a fresh answer. To ask a large fleet is much work, so it rests in between.

@@ -2,7 +2,8 @@
 // no goroutine or clock, so the server and the simulator run the same steps.
 //
 // Each core tells its retention in its status. The leader puts those on record, works out from its own log how far
-// all of them have passed, and proposes to delete that much. Every core judges the motion against the snapshots and the archives.
+// all of them have passed, and proposes to delete that much. Every core judges the motion against the snapshots.
+// Beside a registered archive, its writer makes the deletion: see facts.Clear.
 //
 // Why nothing goes that a core was set to keep:
 //   - A log deletes only what its stored facts have given up, and what a refill has copied from before the trim point.
@@ -36,8 +37,6 @@ type Survey struct {
 	// Tight is for the caller to set. It says that this core's disk will soon be low. The core then proposes
 	// the retentions' step itself, and keeps nothing beyond them for resends or subscriptions.
 	Tight bool
-	// ByRemark is for the caller to set too. It says that the core asks for looks at the archives although format 5 is in force.
-	ByRemark bool
 	// AnyLow says that some core that is not silent, perhaps a learner, is short of space.
 	AnyLow bool
 	// Silent are the cores that are no longer waited for.
@@ -86,8 +85,8 @@ type Plan struct {
 	// Subscriptions names some that hold it back.
 	Subscriptions string
 
-	// format is that whose rules for archives it follows.
-	format stream.Format
+	// last is the log's last block.
+	last stream.Header
 }
 
 // Floor is facts.State.Floor, and whatever else holds back a trim that the facts do not know of.
@@ -99,17 +98,17 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 	if err != nil {
 		return Plan{}, err
 	}
-	plan, before, reach := Plan{Passed: passed}, passed, s.reach()
+	plan, before, reach := Plan{Passed: passed, last: log.Last()}, passed, s.reach()
 	deleted := max(state.DeletedBefore(), 1)
 	if passed > deleted {
 		if floor, lines := floorOf(state.Current(), reach); floor < passed {
 			before, plan.Lines = floor, lines
 		}
 	}
-	if plan.format = log.Last().Format; s.ByRemark {
-		plan.format = stream.Format6
+	expire := facts.Expire{
+		Version: state.KeepsVersion, Generation: s.Cores.Generation, Before: before, Reach: reach,
+		Urgent: state.FormatInForce() >= stream.Format7 && s.isUrgent(),
 	}
-	before = state.NextExpiry(before, plan.format)
 	// The leader cannot see how old or large another core's leftover is, so that core proposes too.
 	proposes := s.Leading || s.Tight || s.Keeps[s.Self].Leftover.First > 0
 	switch {
@@ -117,8 +116,8 @@ func (s Survey) Plan(log *store.Log, state facts.State, floorOf Floor) (Plan, er
 		plan.Motion = facts.Lack{Before: s.Lacked}
 	case s.Leading && s.Keeps != state.Keeps:
 		plan.Motion = facts.Retain{Version: state.KeepsVersion, Keeps: s.Keeps}
-	case proposes && s.Keeps == state.Keeps && before > deleted:
-		plan.Motion = facts.Expire{Version: state.KeepsVersion, Generation: s.Cores.Generation, Before: before, Reach: reach}
+	case proposes && s.Keeps == state.Keeps && expire.Advances(state, plan.last):
+		plan.Motion = expire
 	}
 	return plan, nil
 }
@@ -132,8 +131,11 @@ type Hold struct {
 // AsksSubscriptions reports whether a plan must be limited to a Hold.
 func (s Survey) AsksSubscriptions(p Plan) bool {
 	_, expires := p.Motion.(facts.Expire)
-	return expires && !s.Tight && !s.PastSnapshots()
+	return expires && !s.isUrgent()
 }
+
+// isUrgent reports whether the retentions do not wait for subscriptions.
+func (s Survey) isUrgent() bool { return s.Tight || s.PastSnapshots() }
 
 // Limit returns the plan that keeps what the subscriptions need.
 func (p Plan) Limit(h Hold, state facts.State) Plan {
@@ -142,7 +144,8 @@ func (p Plan) Limit(h Hold, state facts.State) Plan {
 		return p
 	}
 	p.Motion, p.Subscriptions = nil, h.Names
-	if expire.Before = state.NextExpiry(h.Floor, p.format); expire.Before > 0 {
+	expire.Before = h.Floor
+	if expire.Advances(state, p.last) {
 		p.Motion = expire
 	}
 	return p

@@ -55,6 +55,9 @@ const (
 	// ArchiveServiceConfirmArchiveProcedure is the fully-qualified name of the ArchiveService's
 	// ConfirmArchive RPC.
 	ArchiveServiceConfirmArchiveProcedure = "/tidewater.v1.ArchiveService/ConfirmArchive"
+	// ArchiveServiceCancelTrimProcedure is the fully-qualified name of the ArchiveService's CancelTrim
+	// RPC.
+	ArchiveServiceCancelTrimProcedure = "/tidewater.v1.ArchiveService/CancelTrim"
 	// ArchiveServiceNoteCopiesProcedure is the fully-qualified name of the ArchiveService's NoteCopies
 	// RPC.
 	ArchiveServiceNoteCopiesProcedure = "/tidewater.v1.ArchiveService/NoteCopies"
@@ -79,12 +82,15 @@ type ArchiveServiceClient interface {
 	ListArchives(context.Context, *connect.Request[v1.ListArchivesRequest]) (*connect.Response[v1.ListArchivesResponse], error)
 	// RegisterArchive has the cores keep all that an archive lacks. It is safe to repeat.
 	//
-	//	FAILED_PRECONDITION  the name is another archive's, the archive has another name, or there are too many
+	//	FAILED_PRECONDITION  the name is another archive's, the archive has another name, or another is registered
 	RegisterArchive(context.Context, *connect.Request[v1.RegisterArchiveRequest]) (*connect.Response[v1.RegisterArchiveResponse], error)
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
-	// ConfirmArchive answers an archive's question. The cores delete nothing without that.
+	// ConfirmArchive answers an archive's question, and the cores delete what has waited for that.
+	// Only the archive's writer may call it, just after it has read its store.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
+	// CancelTrim calls off a trim that waits for the archive's writer.
+	CancelTrim(context.Context, *connect.Request[v1.CancelTrimRequest]) (*connect.Response[v1.CancelTrimResponse], error)
 	// NoteCopies says that an archive has some replaced snapshots.
 	NoteCopies(context.Context, *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error)
 	// ReleaseArchive ends a registration.
@@ -153,6 +159,12 @@ func NewArchiveServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(archiveServiceMethods.ByName("ConfirmArchive")),
 			connect.WithClientOptions(opts...),
 		),
+		cancelTrim: connect.NewClient[v1.CancelTrimRequest, v1.CancelTrimResponse](
+			httpClient,
+			baseURL+ArchiveServiceCancelTrimProcedure,
+			connect.WithSchema(archiveServiceMethods.ByName("CancelTrim")),
+			connect.WithClientOptions(opts...),
+		),
 		noteCopies: connect.NewClient[v1.NoteCopiesRequest, v1.NoteCopiesResponse](
 			httpClient,
 			baseURL+ArchiveServiceNoteCopiesProcedure,
@@ -178,6 +190,7 @@ type archiveServiceClient struct {
 	registerArchive *connect.Client[v1.RegisterArchiveRequest, v1.RegisterArchiveResponse]
 	reportArchive   *connect.Client[v1.ReportArchiveRequest, v1.ReportArchiveResponse]
 	confirmArchive  *connect.Client[v1.ConfirmArchiveRequest, v1.ConfirmArchiveResponse]
+	cancelTrim      *connect.Client[v1.CancelTrimRequest, v1.CancelTrimResponse]
 	noteCopies      *connect.Client[v1.NoteCopiesRequest, v1.NoteCopiesResponse]
 	releaseArchive  *connect.Client[v1.ReleaseArchiveRequest, v1.ReleaseArchiveResponse]
 }
@@ -222,6 +235,11 @@ func (c *archiveServiceClient) ConfirmArchive(ctx context.Context, req *connect.
 	return c.confirmArchive.CallUnary(ctx, req)
 }
 
+// CancelTrim calls tidewater.v1.ArchiveService.CancelTrim.
+func (c *archiveServiceClient) CancelTrim(ctx context.Context, req *connect.Request[v1.CancelTrimRequest]) (*connect.Response[v1.CancelTrimResponse], error) {
+	return c.cancelTrim.CallUnary(ctx, req)
+}
+
 // NoteCopies calls tidewater.v1.ArchiveService.NoteCopies.
 func (c *archiveServiceClient) NoteCopies(ctx context.Context, req *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error) {
 	return c.noteCopies.CallUnary(ctx, req)
@@ -248,12 +266,15 @@ type ArchiveServiceHandler interface {
 	ListArchives(context.Context, *connect.Request[v1.ListArchivesRequest]) (*connect.Response[v1.ListArchivesResponse], error)
 	// RegisterArchive has the cores keep all that an archive lacks. It is safe to repeat.
 	//
-	//	FAILED_PRECONDITION  the name is another archive's, the archive has another name, or there are too many
+	//	FAILED_PRECONDITION  the name is another archive's, the archive has another name, or another is registered
 	RegisterArchive(context.Context, *connect.Request[v1.RegisterArchiveRequest]) (*connect.Response[v1.RegisterArchiveResponse], error)
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
-	// ConfirmArchive answers an archive's question. The cores delete nothing without that.
+	// ConfirmArchive answers an archive's question, and the cores delete what has waited for that.
+	// Only the archive's writer may call it, just after it has read its store.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
+	// CancelTrim calls off a trim that waits for the archive's writer.
+	CancelTrim(context.Context, *connect.Request[v1.CancelTrimRequest]) (*connect.Response[v1.CancelTrimResponse], error)
 	// NoteCopies says that an archive has some replaced snapshots.
 	NoteCopies(context.Context, *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error)
 	// ReleaseArchive ends a registration.
@@ -318,6 +339,12 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 		connect.WithSchema(archiveServiceMethods.ByName("ConfirmArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	archiveServiceCancelTrimHandler := connect.NewUnaryHandler(
+		ArchiveServiceCancelTrimProcedure,
+		svc.CancelTrim,
+		connect.WithSchema(archiveServiceMethods.ByName("CancelTrim")),
+		connect.WithHandlerOptions(opts...),
+	)
 	archiveServiceNoteCopiesHandler := connect.NewUnaryHandler(
 		ArchiveServiceNoteCopiesProcedure,
 		svc.NoteCopies,
@@ -348,6 +375,8 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 			archiveServiceReportArchiveHandler.ServeHTTP(w, r)
 		case ArchiveServiceConfirmArchiveProcedure:
 			archiveServiceConfirmArchiveHandler.ServeHTTP(w, r)
+		case ArchiveServiceCancelTrimProcedure:
+			archiveServiceCancelTrimHandler.ServeHTTP(w, r)
 		case ArchiveServiceNoteCopiesProcedure:
 			archiveServiceNoteCopiesHandler.ServeHTTP(w, r)
 		case ArchiveServiceReleaseArchiveProcedure:
@@ -391,6 +420,10 @@ func (UnimplementedArchiveServiceHandler) ReportArchive(context.Context, *connec
 
 func (UnimplementedArchiveServiceHandler) ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.ConfirmArchive is not implemented"))
+}
+
+func (UnimplementedArchiveServiceHandler) CancelTrim(context.Context, *connect.Request[v1.CancelTrimRequest]) (*connect.Response[v1.CancelTrimResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.CancelTrim is not implemented"))
 }
 
 func (UnimplementedArchiveServiceHandler) NoteCopies(context.Context, *connect.Request[v1.NoteCopiesRequest]) (*connect.Response[v1.NoteCopiesResponse], error) {

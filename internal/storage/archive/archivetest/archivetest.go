@@ -31,6 +31,7 @@ type Log struct {
 	charter     record.Charter
 	blocks      []stream.Block // by number; the first is the zero one
 	branch      uint64
+	format      stream.Format
 	first       uint64
 	damaged     map[uint64]bool
 	checkpoints map[uint64][]byte
@@ -55,7 +56,8 @@ func (l *Log) Append(after time.Duration, commands ...stream.Command) {
 	defer l.mu.Unlock()
 	last := l.blocks[len(l.blocks)-1]
 	block := stream.Block{Header: stream.Header{
-		Format: stream.Format5, Number: last.Number + 1, FirstIndex: last.NextIndex(), Count: uint64(len(commands)),
+		Format: max(last.Format, l.format, stream.Format5), Number: last.Number + 1,
+		FirstIndex: last.NextIndex(), Count: uint64(len(commands)),
 		Time: max(last.Time, stream.TimeOf(Start)).Add(after), Branch: last.Branch, LastClient: 1,
 	}}
 	for i, c := range commands {
@@ -69,6 +71,13 @@ func (l *Log) Append(after time.Duration, commands ...stream.Command) {
 		block.Branch = block.Branch.Next(l.branch, block.Header)
 	}
 	l.blocks = append(l.blocks, block)
+}
+
+// Finalize gives the next blocks a format.
+func (l *Log) Finalize(format stream.Format) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.format = format
 }
 
 // Grow adds blocks of two commands each, a second apart. A command's bytes are a word and its index.

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +23,8 @@ type Registry struct {
 	Location string
 	// Name, unless empty, is that under which Admit registers the archive.
 	Name string
-	// Open, unless nil, returns the store at another archive's location.
-	Open func(location string) (archive.Store, error)
+	// Replace lets it take that name from any other archive.
+	Replace bool
 
 	// epoch and branch are those of the last report.
 	epoch, branch uint64
@@ -53,22 +52,25 @@ func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking
 	moved := copied || (own != nil && own.GetLocation() != r.Location)
 	switch {
 	case own != nil && (moved || marking == archive.MarkedByOthers):
-		return 0, r.judgeMove(ctx, own, moved, len(registered))
-	case own == nil && meant != nil && !archive.Succeeds(id, meant.GetId()):
+		return 0, r.judgeMove(own, moved)
+	case own == nil && meant != nil && !archive.Succeeds(id, meant.GetId()) && !r.Replace:
 		return 0, r.refuseStandIn(id, meant)
 	case own == nil && meant != nil && r.Name == "":
 		return 0, refuse("the cores do not know that the archive %s was moved; give --register %[1]s once", meant.GetName())
 	case moved:
 		return 0, archive.ErrMoved
+	case r.Name != "" && own == nil && meant == nil && len(registered) > 0:
+		other := facts.Archives{registered[0].GetName(): {Location: registered[0].GetLocation()}}
+		return 0, &archive.RefusedError{Cause: other.RefuseAnother().Err()} // before anything is stored
 	case id == "" || r.Name == "":
 		return own.GetNextIndex(), nil
 	default:
-		return own.GetNextIndex(), r.register(ctx, id, registered, own == nil && meant != nil)
+		return own.GetNextIndex(), r.register(ctx, id)
 	}
 }
 
 // judgeMove returns ErrMoved, or a refusal, for a registered archive that has surely moved, or may be a clone.
-func (r *Registry) judgeMove(ctx context.Context, own *v1.Archive, surely bool, registered int) error {
+func (r *Registry) judgeMove(own *v1.Archive, surely bool) error {
 	switch {
 	case own.GetName() != r.Name && surely:
 		return refuse("this archive was moved or copied from the one that is registered at %s. If it has moved, give "+
@@ -77,15 +79,9 @@ func (r *Registry) judgeMove(ctx context.Context, own *v1.Archive, surely bool, 
 		return refuse("the archive %s has had no writer with this machine, server or name, so this may be a clone of it. If it is "+
 			"the archive itself, give --register %[1]s once. If it is a clone, delete its object 'archive' and use another path",
 			own.GetName())
-	case registered < facts.MaxArchives:
+	default:
 		return archive.ErrMoved
 	}
-	head, err := r.Cluster.Head(ctx, false)
-	if err == nil && head.Last.Format < stream.Format6 {
-		err = refuse("until 'tidewater finalize', a move or a new writer needs room for one more registered archive; " +
-			"first release another")
-	}
-	return cmp.Or(err, archive.ErrMoved)
 }
 
 // find returns the registration of an id, and any other that the writer's name or location points to.
@@ -101,7 +97,7 @@ func (r *Registry) find(id string, registered []*v1.Archive) (own, meant *v1.Arc
 }
 
 // doubt has the cores keep all, if a copy or a stand-in lies where an archive is registered. If that archive is
-// well on another machine, its own writer ends this. Status shows it, and before format 6 nothing else holds a trim.
+// well on another machine, its own writer ends this. Status shows it.
 func (r *Registry) doubt(ctx context.Context, id string, meant *v1.Archive, registered []*v1.Archive) error {
 	i := slices.IndexFunc(registered, func(a *v1.Archive) bool {
 		return a.GetLocation() == r.Location && (a == meant || archive.Origin(a.GetId()) == archive.Origin(id))
@@ -128,45 +124,43 @@ func refuse(format string, args ...any) error {
 
 func (r *Registry) refuseStandIn(id string, a *v1.Archive) error {
 	if archive.Origin(id) == archive.Origin(a.GetId()) {
-		return refuse("the archive %s, at %s, has moved on since this copy of it was made. To go on with the copy, register "+
-			"it under another name, and then run 'tidewater archives release %[1]s'", a.GetName(), a.GetLocation())
+		return refuse("the archive %s, at %s, has moved on since this copy of it was made. To go on with the copy, run "+
+			"once with --register %[1]s --replace", a.GetName(), a.GetLocation())
 	}
 	return refuse("%s does not hold the archive that is registered as %s, at %s; is it mounted? To begin a new one, "+
-		"first run 'tidewater archives release %[2]s'", r.Location, a.GetName(), a.GetLocation())
+		"run once with --register %[2]s --replace", r.Location, a.GetName(), a.GetLocation())
 }
 
-// register may first take the name from the archive's earlier id. A second registration keeps the cores from
-// trimming meanwhile. The next writer ends that, if this one is killed. Without room for that, the name changes hands
-// in one motion, which needs format 6.
-func (r *Registry) register(ctx context.Context, id string, registered []*v1.Archive, takeOver bool) error {
-	as := func(name, id string) error {
-		request := &v1.RegisterArchiveRequest{Name: name, Id: id, Location: r.Location}
-		_, err := call(ctx, r.Cluster, patience, request, service.RegisterArchive)
-		return err
-	}
-	release := func(name string) error {
-		err := r.Cluster.Release(ctx, name)
-		if _, gone := errors.AsType[*archive.RefusedError](err); gone {
-			return nil
-		}
-		return err
-	}
-	guard := "moving-" + archive.Origin(id)
-	guarded := slices.ContainsFunc(registered, func(a *v1.Archive) bool { return a.GetId() == guard })
-	var err error
-	if takeOver && (guarded || len(registered) < facts.MaxArchives) {
-		guarded = true
-		if err = as(guard, guard); err == nil {
-			err = release(r.Name)
-		}
-	}
-	if err == nil {
-		err = as(r.Name, id)
-	}
-	if err == nil && guarded {
-		err = release(guard)
-	}
+// register may take the name from the archive's earlier id.
+func (r *Registry) register(ctx context.Context, id string) error {
+	request := &v1.RegisterArchiveRequest{Name: r.Name, Id: id, Location: r.Location, Replace: r.Replace}
+	_, err := call(ctx, r.Cluster, patience, request, service.RegisterArchive)
 	return err
+}
+
+// Standing implements archive.Registry.
+func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
+	registered, err := r.Cluster.Archives(ctx)
+	own, _ := r.find(id, registered)
+	q := own.GetQuestion()
+	question := facts.Question{LastIndex: q.GetLastIndex(), AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex()}
+	return archive.Standing{Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: question}, err
+}
+
+// Confirm implements archive.Registry. The core may first have to ask the other cores, and the fleet.
+func (r *Registry) Confirm(ctx context.Context, q facts.Question, found archive.Finding) error {
+	request := &v1.ConfirmArchiveRequest{
+		Id: found.ID, Epoch: found.Epoch, Branch: found.Branch, NextIndex: found.NextIndex,
+		Question: &v1.ArchiveQuestion{LastIndex: q.LastIndex, AskedInBlock: q.AskedIn, ExpiringBeforeIndex: q.Expiring},
+	}
+	_, err := call(ctx, r.Cluster, 2*patience, request, service.ConfirmArchive)
+	return err
+}
+
+// CancelTrim calls off a trim that waits for the archive's writer. It returns that one's index, or 0 if there is none.
+func (c *Cluster) CancelTrim(ctx context.Context) (before uint64, _ error) {
+	response, err := call(ctx, c, patience, &v1.CancelTrimRequest{}, service.CancelTrim)
+	return response.GetBeforeIndex(), err
 }
 
 // Archives returns those that are registered, as one core knows them.
@@ -254,11 +248,11 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 	}
 	claimed := registered[i].GetNextIndex()
 	epoch, epochErr := head.Epoch()
-	found, err := archive.Look(ctx, store, id, c, claimed)
+	found, err := archive.Reach(ctx, store, id, c, claimed)
 	if err := errors.Join(epochErr, err); err != nil {
 		return err
 	}
-	shared := max(found.NextIndex, epoch.FirstIndex) // Earlier epochs have what was restored.
+	shared := max(found, epoch.FirstIndex) // Earlier epochs have what was restored.
 	if reach := min(h.End.NextIndex, shared); reach < claimed {
 		return fmt.Errorf("%s has the cores' commands up to %d, but the archive %s had the commands up to %d. If it was put "+
 			"back to an earlier copy, run 'tidewater archive --register %[3]s'", store, reach-1, registered[i].GetName(), claimed-1)

@@ -62,7 +62,8 @@ type bucket struct {
 }
 
 // Open returns the store at s3://BUCKET/PREFIX. The server and the keys come from the usual variables,
-// or the keys from the shared credentials file. It calls no host but that server.
+// or the keys from a profile. To get those, the library may run the profile's credential_process, or call its SSO portal.
+// Requests go through the proxy of the usual variables, if there is one.
 func Open(location string, getenv func(string) string) (archive.Store, error) {
 	name, prefix, _ := strings.Cut(location[len("s3://"):], "/")
 	if err := s3utils.CheckValidBucketName(name); err != nil || strings.Contains(name, ":") ||
@@ -79,6 +80,9 @@ func Open(location string, getenv func(string) string) (archive.Store, error) {
 	file, profile := getenv("AWS_SHARED_CREDENTIALS_FILE"), getenv("AWS_PROFILE")
 	if (file != "" || profile != "") && getenv("AWS_ACCESS_KEY_ID") == "" {
 		keys = credentials.NewFileAWSCredentials(file, cmp.Or(profile, "default")) // No file means ~/.aws/credentials.
+		if err := checkProfile(keys, cmp.Or(profile, "default")); err != nil {
+			return nil, err
+		}
 	} else if getenv("AWS_ACCESS_KEY_ID") == "" || getenv("AWS_SECRET_ACCESS_KEY") == "" {
 		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_PROFILE or AWS_SHARED_CREDENTIALS_FILE")
 	}
@@ -93,6 +97,17 @@ func Open(location string, getenv func(string) string) (archive.Store, error) {
 		Region: cmp.Or(getenv("AWS_REGION"), getenv("AWS_DEFAULT_REGION")),
 	})
 	return &bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/")}, err
+}
+
+// checkProfile refuses one that gives no keys, since the library would send its requests unsigned. A failure to get them
+// may pass, and each request reports it.
+func checkProfile(keys *credentials.Credentials, profile string) error {
+	found, err := keys.GetWithContext(nil)
+	if err == nil && (found.AccessKeyID == "" || found.SecretAccessKey == "") {
+		return fmt.Errorf("the AWS profile %.80q has no keys, and tidewater assumes no role_arn; use a profile with keys, "+
+			"or with a credential_process such as 'aws configure export-credentials --profile ROLE'", profile)
+	}
+	return nil
 }
 
 // framed refuses an answer that only the end of its connection ends, since a part of that would pass for the whole.

@@ -222,6 +222,16 @@ func TestTheMarkerOfAFolderIsNotInThatFolder(t *testing.T) {
 	}
 }
 
+func TestAProfileWithoutKeysIsRefused(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "config")
+	check(t, os.WriteFile(file, []byte("[profile depots]\nrole_arn = arn:aws:iam::1:role/archive\nsource_profile = base\n"), 0o600))
+	env := map[string]string{"AWS_ENDPOINT_URL": "http://127.0.0.1:1", "AWS_SHARED_CREDENTIALS_FILE": file, "AWS_PROFILE": "depots"}
+	_, err := s3.Open("s3://depots/history", func(name string) string { return env[name] })
+	if err == nil || !strings.Contains(err.Error(), "role_arn") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAProfileAloneIsLookedUpInTheUsualFile(t *testing.T) {
 	home := t.TempDir()
 	t.Setenv("HOME", home)

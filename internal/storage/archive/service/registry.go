@@ -38,12 +38,16 @@ func (s *Service) RegisterArchive(ctx context.Context, r *connect.Request[v1.Reg
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	state, err := s.state(ctx, false)
+	state, err := s.state(ctx, true)
 	if err != nil {
 		return nil, toConnect(err)
 	}
-	if held := state.Archives[motion.Name].ID; s.core.Log.Last().Format >= stream.Format6 && archive.Succeeds(motion.ID, held) {
-		motion.Replaces = held
+	held, taken := state.Archives[motion.Name]
+	if !taken && len(state.Archives) > 0 { // The rules of format 6 would grant it.
+		return nil, toConnect(state.Archives.RefuseAnother().Err())
+	}
+	if r.Msg.GetReplace() || archive.Succeeds(motion.ID, held.ID) {
+		motion.Replaces = held.ID
 	}
 	return respond(&v1.RegisterArchiveResponse{}, s.decide(ctx, motion))
 }
@@ -71,14 +75,36 @@ func (s *Service) ConfirmArchive(ctx context.Context, r *connect.Request[v1.Conf
 	if r.Msg.GetEpoch() != s.core.Log.Charter().Epoch.Number {
 		return nil, toConnect(errors.New("this core's log has no such question"))
 	}
-	q := r.Msg.GetQuestion()
-	look := facts.Look{AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex(), NextIndex: r.Msg.GetNextIndex()}
-	answer := facts.ConfirmArchive{ID: r.Msg.GetId(), Look: look, Branch: r.Msg.GetBranch(), Arrives: r.Msg.GetArrives()}
-	var motion facts.Motion = answer
-	if s.core.Log.Last().Format < stream.Format6 {
-		motion = facts.Remark{Confirm: &answer}.Motion()
+	state, err := s.state(ctx, false)
+	if away, _ := s.core.Standing(); away != "" {
+		err = errors.New(away)
 	}
-	return respond(&v1.ConfirmArchiveResponse{}, s.decide(ctx, motion))
+	switch found, q := r.Msg, r.Msg.GetQuestion(); {
+	case err != nil:
+	case state.FormatInForce() >= stream.Format7:
+		err = s.core.Clear(ctx, facts.Clear{ID: found.GetId(), Branch: found.GetBranch(), NextIndex: found.GetNextIndex()})
+	default:
+		look := facts.Look{AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex(), NextIndex: found.GetNextIndex()}
+		err = s.core.Decide(ctx, facts.ConfirmArchive{ID: found.GetId(), Look: look, Branch: found.GetBranch()})
+	}
+	return respond(&v1.ConfirmArchiveResponse{}, err)
+}
+
+// CancelTrim implements ArchiveService.
+func (s *Service) CancelTrim(ctx context.Context, _ *connect.Request[v1.CancelTrimRequest],
+) (*connect.Response[v1.CancelTrimResponse], error) {
+	state, err := s.state(ctx, true)
+	before := state.WaitingTrim(s.core.Log.Last())
+	if err == nil && before > 0 {
+		err = s.decide(ctx, state.Cancellation())
+	}
+	if err == nil {
+		state, err = s.state(ctx, false)
+	}
+	if state.DeletedBefore() >= before { // The writer came first.
+		before = 0
+	}
+	return respond(&v1.CancelTrimResponse{BeforeIndex: before}, err)
 }
 
 // NoteCopies implements ArchiveService.

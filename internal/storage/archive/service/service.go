@@ -49,6 +49,8 @@ type Core struct {
 	// Facts returns those of the core, once its log holds them.
 	Facts  func(context.Context) (facts.Docket, <-chan struct{}, error)
 	Decide func(context.Context, facts.Motion) error
+	// Clear has a writer's answer decided, within what the snapshots and the subscriptions need.
+	Clear func(context.Context, facts.Clear) error
 	// Standing says why the log may not grow, and why it may not be of the history that counts.
 	Standing func() (away string, withheld error)
 	// Filling reports whether another core may yet fill a hole of Log.

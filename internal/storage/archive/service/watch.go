@@ -58,18 +58,18 @@ func locationForReaders(state facts.State) string {
 }
 
 func (s *Service) measure(state facts.State) *watched {
-	w := new(watched)
+	w, last := new(watched), s.core.Log.Last()
 	for _, name := range state.Archives.Names() {
 		a := state.Archives[name]
 		lag := s.ageOf(max(a.NextIndex, s.core.Log.Oldest().FirstIndex))
 		shown := &v1.Archive{
 			Name: name, Id: a.ID, Location: a.Location, NextIndex: a.NextIndex, LagSeconds: lag.Seconds(), Problem: a.Problem,
-			ReadsFormat: uint32(a.ReadsFormat),
+			ReadsFormat: uint32(a.ReadsFormat), TrimBeforeIndex: state.WaitingTrim(last),
 		}
 		if a.Time != 0 {
 			shown.Time = timestamppb.New(a.Time.UTC())
 		}
-		if q := state.QuestionFor(a); q != (facts.Question{}) {
+		if q := state.QuestionFor(a, last); q != (facts.Question{}) {
 			shown.Question = &v1.ArchiveQuestion{LastIndex: q.LastIndex, AskedInBlock: q.AskedIn, ExpiringBeforeIndex: q.Expiring}
 		}
 		w.archives = append(w.archives, shown)
@@ -78,13 +78,12 @@ func (s *Service) measure(state facts.State) *watched {
 				"all that it lacks until their disks are full; check 'tidewater archive --follow' and %s, "+
 				"or run 'tidewater archives release %[1]s'", name, a.Location))
 		}
-		if q := state.QuestionFor(a); len(state.Archives) > 1 && q.Expiring > 0 && a.Look.Time.Add(behindAfter) < s.core.Log.Last().Time {
-			w.notes = append(w.notes, fmt.Sprintf("the retention waits for a look at the archive %s, together with the others; "+
-				"run all writers but one with --follow, or run one where it can read every archive", name))
-		}
 		if a.Problem != "" {
 			w.warnings = append(w.warnings, fmt.Sprintf("the writer of the archive %s says: %s", name, a.Problem))
 		}
+	}
+	if several := facts.CheckOnlyOne(state.Archives.Names()); several.Refusal != "" {
+		w.notes = append(w.notes, "before 'tidewater finalize': "+several.Text)
 	}
 	return w
 }

@@ -1,8 +1,7 @@
 package facts
 
-// A store may lose what its writer has reported. So since format 6 a report only holds deletions back, and licenses none.
-// The cores first put on record what they would delete, and then delete what a look has since found in every archive.
-// Those looks must be of one time: a writer that arrives ends all earlier ones, and none outlasts LookLife.
+// The frozen rules of format 6, by which its blocks replay. There a deletion is put on record as an Inquiry, a writer
+// answers with a Look, and a further Trim or Expire deletes. Format 5 has none of this, and deletes by the reports.
 
 import (
 	"math"
@@ -14,15 +13,14 @@ import (
 // Unseen is the refusal of a trim that lacks nothing but a look at an archive.
 const Unseen Refusal = "unseen"
 
-// UnseenText begins the text of that refusal, by which callers know it.
-const UnseenText = "nothing was trimmed: nobody has confirmed"
-
-// LookLife is how long the retentions may go by a look. The leader needs some of that to ask the fleet.
-const LookLife = 15 * stream.Promise
-
-// RepeatWithin is how soon after a refusal as Unseen a call for the same trim counts as a repeat. That goes on waiting for
-// the same looks, since a slow store may need longer than any call.
-const RepeatWithin = stream.Promise / 2
+const (
+	// maxArchives is how many could be registered at a time.
+	maxArchives = 8
+	// tooManyArchives is the refusal of one more.
+	tooManyArchives Refusal = "too many archives"
+	// LookLife is how long the retentions may go by a look.
+	LookLife = 15 * stream.Promise
+)
 
 // Inquiry is what waits for a look at the archives.
 type Inquiry struct {
@@ -45,15 +43,10 @@ type Look struct {
 	Time stream.Time `json:"time,omitempty"`
 }
 
-// Question asks whether an archive has the log's commands up to LastIndex.
-type Question struct{ AskedIn, Expiring, LastIndex uint64 }
-
-// QuestionFor returns the zero one if no look at an archive is due.
-func (s State) QuestionFor(a Archive) Question {
+// inquiryFor is QuestionFor.
+func (s State) inquiryFor(a Archive) Question {
 	q := Question{AskedIn: s.Inquiry.AskedIn, Expiring: min(s.expiring(), lastBefore(a.NextIndex))}
 	switch {
-	case !s.asks(a):
-		return Question{}
 	case q.AskedIn > a.Look.AskedIn:
 		q.LastIndex = max(q.Expiring, s.Inquiry.Trimming)
 	case q.Expiring > max(a.Look.Expiring, s.DeletedBefore()):
@@ -64,7 +57,26 @@ func (s State) QuestionFor(a Archive) Question {
 	return q
 }
 
-func lastBefore(nextIndex uint64) uint64 { return max(nextIndex, 1) - 1 }
+// InquiredTrim returns the trim that waits for the archives' writers. An Inquire alone may be that of a trim which has
+// failed. So a trim stands only beside an Expire of the same commands, which also records how far it may reach.
+func (s State) InquiredTrim() (_ Trim, waits bool) {
+	i := s.Inquiry
+	same := i.Trimming == i.Expiring || i.Trimming == i.Expiring+1 // See Archives.Floor.
+	trim := Trim{Before: i.Expiring, PastSnapshot: i.Reach == PastSnapshots, AskedIn: i.AskedIn}
+	return trim, same && i.Reach != ToFallback && i.Expiring > s.DeletedBefore()
+}
+
+// adoptInquiry turns a waiting trim into a wish, and drops the rest.
+func (s *State) adoptInquiry(block stream.Header) {
+	if trim, waits := s.InquiredTrim(); waits {
+		s.Wishes.Trim = Wish{Before: trim.Before, Reach: trim.Reach(), Restores: block.Restores}
+	}
+	s.Inquiry = Inquiry{}
+	for name, a := range s.Archives {
+		a.Look = Look{}
+		s.Archives[name] = a
+	}
+}
 
 func (s State) expiring() uint64 {
 	floor, _ := s.Current().Floor(s.Inquiry.Reach)
@@ -79,27 +91,25 @@ func (s State) needsLooks(format stream.Format) bool {
 func (s State) expirable(format stream.Format) uint64 {
 	before, _ := s.Archives.Floor()
 	if s.needsLooks(format) {
-		for _, a := range s.AskedArchives() {
+		for _, a := range s.Archives {
 			before = min(before, a.Look.Expiring)
 		}
 	}
 	return before
 }
 
-// NextExpiry returns the index for an Expire, if the retentions would delete before one. It is 0 if that would
-// change nothing.
-func (s State) NextExpiry(before uint64, format stream.Format) uint64 {
-	if isNews := s.needsLooks(format) && before > s.expiring(); !isNews {
-		before = min(before, s.expirable(format))
+// expireOnLooks is the part of an Expire that concerns the archives. It returns how far that deletes.
+func (s *State) expireOnLooks(before uint64, reach Reach, block stream.Header) uint64 {
+	if s.needsLooks(block.Format) && before > s.expiring() {
+		s.Inquiry.Expiring, s.Inquiry.Reach = before, reach
 	}
-	if before <= max(s.DeletedBefore(), 1) {
-		return 0
-	}
-	return before
+	s.endOldLooks(block.Time)
+	return min(before, s.expirable(block.Format))
 }
 
 // forgetExpiry is for when what the retentions would delete, or what has held that back, no longer holds.
 func (s *State) forgetExpiry() {
+	s.Wishes.Expiry = Wish{}
 	s.Inquiry.Expiring, s.Inquiry.Reach = 0, ToFallback
 	s.endLooks()
 }
@@ -123,23 +133,20 @@ func (a Archives) HaveAnswered(askedIn uint64) bool {
 
 // checkLooks refuses a trim, unless each archive was found to have its commands after a block.
 func (s State) checkLooks(before, askedIn uint64) Verdict {
-	for _, name := range s.AskedArchives().Names() {
+	for _, name := range s.Archives.Names() {
 		switch a := s.Archives[name]; {
 		case askedIn == 0 || a.Look.AskedIn < askedIn:
-			return refuse(Unseen, UnseenText+" in time that the archive %s still has those commands; "+
+			return refuse(Unseen, "nothing was trimmed: nobody has confirmed in time that the archive %s still has those commands; "+
 				"trim while 'tidewater archive --follow' runs, or with 'tidewater trim' where %s can be read", name, a.Location)
 		case a.Look.NextIndex <= before:
-			return Lacks(name, a.Look.NextIndex)
+			return refuse(Needed, "nothing was trimmed: the archive %s was just found to have only the commands up to %d; "+
+				"run 'tidewater archive' to copy the rest", name, lastBefore(a.Look.NextIndex))
 		}
 	}
 	return Verdict{}
 }
 
-// Lacks refuses a trim, since a look at an archive has found only the commands before an index.
-func Lacks(name string, nextIndex uint64) Verdict {
-	return refuse(Needed, "nothing was trimmed: the archive %s was just found to have only the commands up to %d; "+
-		"run 'tidewater archive' to copy the rest", name, lastBefore(nextIndex))
-}
+func refuseAsFormer() Verdict { return refuse(Overtaken, "a later format was finalized meanwhile") }
 
 // Inquire asks for a look at each archive, on behalf of a Trim.
 type Inquire struct {
@@ -150,6 +157,9 @@ type Inquire struct {
 func (Inquire) Kind() string { return "inquire" }
 
 func (i Inquire) apply(s *State, block stream.Header) Verdict {
+	if s.recordsWishes() {
+		return refuseAsFormer()
+	}
 	s.Inquiry.Trimming, s.Inquiry.AskedIn = min(i.Before, block.NextIndex()), block.Number
 	return Verdict{}
 }
@@ -160,7 +170,7 @@ type ConfirmArchive struct {
 	Look Look   `json:"look"`
 	// Branch is that whose commands were looked for.
 	Branch uint64 `json:"branch,omitempty"`
-	// Arrives says that its writer has just started, or was away.
+	// Arrives says that a writer of v0.5.0 has just started, or was away.
 	Arrives bool `json:"arrives,omitempty"`
 }
 
@@ -168,8 +178,12 @@ type ConfirmArchive struct {
 func (ConfirmArchive) Kind() string { return "confirm archive" }
 
 func (c ConfirmArchive) apply(s *State, block stream.Header) Verdict {
+	if s.recordsWishes() {
+		return refuseAsFormer()
+	}
 	return s.changeArchive(c.ID, c.Branch, block, func(a *Archive) {
-		if s.endOldLooks(block.Time); c.Arrives {
+		s.endOldLooks(block.Time)
+		if c.Arrives {
 			s.endLooks()
 		}
 		if a.Look.AskedIn < c.Look.AskedIn && c.Look.AskedIn <= s.Inquiry.AskedIn {

@@ -1,0 +1,72 @@
+package archive
+
+// A copy that lacks its first epochs would look as if the retention had removed them. So each epoch has a witness of
+// every earlier one, which the retention deletes before it removes that.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+func (e epochFolder) witnesses() string { return e.String() + "/earlier" }
+func (e epochFolder) witness(earlier epochFolder) string {
+	return e.witnesses() + "/" + earlier.String()
+}
+
+// witnessEarlierEpochs waits for format 7, since a writer of v0.5.0 would remove an epoch and leave its witnesses.
+func (s *session) witnessEarlierEpochs(ctx context.Context) error {
+	if s.reach().Format < stream.Format7 {
+		return nil
+	}
+	stored, err := listAll(ctx, s.store, "", receipts(parseEpoch))
+	if err != nil {
+		return err
+	}
+	witnessed, err := listAll(ctx, s.store, s.witnesses(), parseEpoch)
+	for _, earlier := range stored {
+		if err == nil && earlier.compare(s.epochFolder) < 0 && !slices.Contains(witnessed, earlier) {
+			err = s.putWitness(ctx, earlier)
+		}
+	}
+	return err
+}
+
+// putWitness takes the witness back if another writer has begun to remove the epoch meanwhile.
+func (s *session) putWitness(ctx context.Context, earlier epochFolder) error {
+	if err := put(ctx, s.store, s.witness(earlier), nil); err != nil {
+		return err
+	}
+	stays, err := has(ctx, s.store, earlier.receipt())
+	if stays || err != nil {
+		return err
+	}
+	return s.store.Delete(ctx, s.witness(earlier))
+}
+
+// deleteWitnesses deletes those of an epoch that has lost its receipt, and those in it.
+func (e *epoch) deleteWitnesses(ctx context.Context) error {
+	folders, err := listAll(ctx, e.store, "", parseEpoch)
+	for _, later := range folders {
+		if later.compare(e.epochFolder) > 0 {
+			err = errors.Join(err, deleteFrom(ctx, e.store, later.witnesses(), parseEpoch, later.witness,
+				func(earlier epochFolder) bool { return earlier == e.epochFolder }))
+		}
+	}
+	return errors.Join(err, deleteFrom(ctx, e.store, e.witnesses(), parseEpoch, e.witness, all))
+}
+
+// checkWitnesses notes each epoch that the archive lacks although another has its witness.
+func (v *verifier) checkWitnesses(ctx context.Context, a *Archive, folder epochFolder) error {
+	witnessed, err := listAll(ctx, a.store, folder.witnesses(), parseEpoch)
+	for _, earlier := range witnessed {
+		if !slices.Contains(a.epochs, earlier) {
+			v.Problems = append(v.Problems, &DamageError{earlier.String(), fmt.Errorf("all of this epoch is missing. If this is "+
+				"a copy, finish it. To give the epoch up, delete the object %s", folder.witness(earlier))})
+		}
+	}
+	return err
+}
