@@ -312,6 +312,27 @@ func TestSingleRunsMoveTheRetention(t *testing.T) {
 	})
 }
 
+func TestAWishOfTheRetentionSparesAWorkerThatHasComeSince(t *testing.T) {
+	for _, format := range []stream.Format{stream.Format6, stream.Format7} {
+		virtual.Run(t, fmt.Sprint("format ", format), func(t *testing.T) {
+			c := newClusterIn(t, 3, format)
+			objects, _ := c.archiveSix()
+			c.outliveRetention()
+			c.startDispatcher(c.readerAs("app", c.startDepot("depot", ""))).stuckAt.Store(3)
+			time.Sleep(enrolment)
+			c.archiveOnce(objects)
+			c.awaitOldest(0, 3)
+			time.Sleep(5 * time.Second)
+			c.check(0, 3)
+
+			c.disks[1].SetCapacity(900 << 20) // The writer calls another core, whose disk is not tight.
+			time.Sleep(15 * time.Second)
+			c.archiveOnce(objects)
+			c.awaitOldest(0, 6)
+		})
+	}
+}
+
 func (c *cluster) archiveAt(name string, replace bool, objects archive.Store) error {
 	w := c.archiver(objects)
 	w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/" + name, Name: name, Replace: replace}

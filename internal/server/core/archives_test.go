@@ -696,7 +696,9 @@ func TestAWriterDoesNotBeginAHalfCopiedArchiveAnew(t *testing.T) {
 			client := c.dial()
 			c.submitApart(client, 5)
 			c.archiveOnce(objects)
-			c.trimByWriter(objects, 4)
+			_ = c.trim(4, true) // It waits, unless a writer follows.
+			c.archiveOnce(objects)
+			c.awaitOldest(0, 4)
 			whole := objects.Objects()
 			if way == "moved" {
 				objects = copyOf(objects)
