@@ -48,8 +48,21 @@ func (n *nemesis) restoreFromArchive(rounds int) {
 		}
 		n.allVote()
 		d.catchUp()
-		n.operate(append([]string{"trim", "--yes", "--before", fmt.Sprint(len(d.exported) / 2)}, n.load.reach(outside)...)...)
+		d.trim(len(d.exported) / 2)
 		d.restore(ways[round%len(ways)](stopLoad))
+	}
+}
+
+// trim runs a writer if the trim waits for one, and must then find it made.
+func (d *archiveDrill) trim(before int) {
+	const waitsForWriter = 3
+	args := append([]string{"trim", "--yes", "--before", fmt.Sprint(before)}, d.load.reach(outside)...)
+	_, err := d.program.run(d.load.ctx, args...)
+	if exit, is := errors.AsType[*exec.ExitError](err); is && exit.ExitCode() == waitsForWriter {
+		d.operate(d.archiving()...)
+		d.operate(args...)
+	} else if d.load.ctx.Err() == nil {
+		d.note(err)
 	}
 }
 

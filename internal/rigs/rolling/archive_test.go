@@ -1,6 +1,7 @@
 package rolling
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
@@ -9,16 +10,36 @@ import (
 func TestTrimsBesideAnArchiveRollForthAndBack(t *testing.T) {
 	forEachUpgrade(t, processtest.SmallCluster, func(t *testing.T, u upgrade) {
 		c := startCluster(t, u, 3, 0)
-		trim := func(before string) {
-			c.succeeds(c.older, "submit", "--dir", c.Dir, "a", "b", "c")
-			c.succeeds(c.newer, "archive", "--dir", c.Dir, "--to", c.archive(), "--register", "main")
-			c.succeeds(c.newer, "trim", "--dir", c.Dir, "--before", before, "--yes")
+		write := func(writer string) {
+			c.succeeds(writer, "archive", "--dir", c.Dir, "--to", c.archive(), "--register", "main")
 		}
+		// The trim of the last release opens the store itself. A later one waits for the writer.
+		trim := func(program, writer string, before uint64) {
+			c.succeeds(c.older, "submit", "--dir", c.Dir, "a", "b", "c")
+			write(writer)
+			args := []string{"trim", "--dir", c.Dir, "--before", fmt.Sprint(before), "--yes"}
+			if program == c.older {
+				c.succeeds(program, args...)
+			} else {
+				c.fails("nothing is trimmed yet", program, args...)
+				write(writer)
+			}
+			c.await(func() (untrimmed []string) {
+				for _, n := range c.survey().Nodes {
+					if n.Detail.GetOldestIndex() < before-2 { // A block has up to three commands.
+						untrimmed = append(untrimmed, n.Name+" has not trimmed")
+					}
+				}
+				return untrimmed
+			})
+		}
+		c.succeeds(c.older, "submit", "--dir", c.Dir, "a", "b", "c")
 		c.roll(c.newer, 1, 2)
-		trim("2")
+		trim(c.newer, c.newer, 5) // The writer calls the old core.
 		c.roll(c.newer, 0)
-		trim("5")
-		c.roll(c.older) // These replay the question and its answer.
-		trim("8")
+		trim(c.newer, c.older, 8)
+		trim(c.older, c.newer, 11)
+		c.roll(c.older) // These replay the questions and their answers.
+		trim(c.older, c.newer, 14)
 	})
 }
