@@ -50,22 +50,37 @@ func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking
 		}
 	}
 	moved := copied || (own != nil && own.GetLocation() != r.Location)
+	if own == nil {
+		err = r.checkNewcomer(id, meant, registered)
+	} else if moved || marking == archive.MarkedByOthers {
+		err = r.judgeMove(own, moved)
+	}
 	switch {
-	case own != nil && (moved || marking == archive.MarkedByOthers):
-		return 0, r.judgeMove(own, moved)
-	case own == nil && meant != nil && !archive.Succeeds(id, meant.GetId()) && !r.Replace:
-		return 0, r.refuseStandIn(id, meant)
-	case own == nil && meant != nil && r.Name == "":
-		return 0, refuse("the cores do not know that the archive %s was moved; give --register %[1]s once", meant.GetName())
+	case err != nil:
+		return 0, err
 	case moved:
 		return 0, archive.ErrMoved
-	case r.Name != "" && own == nil && meant == nil && len(registered) > 0:
-		other := facts.Archives{registered[0].GetName(): {Location: registered[0].GetLocation()}}
-		return 0, &archive.RefusedError{Cause: other.RefuseAnother().Err()} // before anything is stored
 	case id == "" || r.Name == "":
 		return own.GetNextIndex(), nil
 	default:
 		return own.GetNextIndex(), r.register(ctx, id)
+	}
+}
+
+// checkNewcomer is for an archive that is not registered under its id. It refuses before anything is stored.
+func (r *Registry) checkNewcomer(id string, meant *v1.Archive, registered []*v1.Archive) error {
+	switch {
+	case meant == nil && r.Name != "" && len(registered) > 0:
+		other := facts.Archives{registered[0].GetName(): {Location: registered[0].GetLocation()}}
+		return &archive.RefusedError{Cause: other.RefuseAnother().Err()}
+	case meant == nil || r.Replace:
+		return nil
+	case !archive.Succeeds(id, meant.GetId()):
+		return r.refuseStandIn(id, meant)
+	case r.Name == "":
+		return refuse("the cores do not know that the archive %s was moved; give --register %[1]s once", meant.GetName())
+	default:
+		return nil
 	}
 }
 
