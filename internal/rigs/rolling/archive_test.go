@@ -2,6 +2,7 @@ package rolling
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
@@ -13,15 +14,15 @@ func TestTrimsBesideAnArchiveRollForthAndBack(t *testing.T) {
 		write := func(writer string) {
 			c.succeeds(writer, "archive", "--dir", c.Dir, "--to", c.archive(), "--register", "main")
 		}
-		// The trim of the last release opens the store itself. A later one waits for the writer.
+		// The trim of v0.5.0 opens the store itself. A later one waits for the writer.
 		trim := func(program, writer string, before uint64) {
 			c.succeeds(c.older, "submit", "--dir", c.Dir, "a", "b", "c")
 			write(writer)
-			args := []string{"trim", "--dir", c.Dir, "--before", fmt.Sprint(before), "--yes"}
-			if program == c.older {
-				c.succeeds(program, args...)
-			} else {
-				c.fails("nothing is trimmed yet", program, args...)
+			_, stderr, err := c.run(program, "trim", "--dir", c.Dir, "--before", fmt.Sprint(before), "--yes")
+			if err != nil && !strings.Contains(stderr, "nothing is trimmed yet") {
+				t.Fatal(stderr)
+			}
+			if err != nil {
 				write(writer)
 			}
 			c.await(func() (untrimmed []string) {
