@@ -8,7 +8,8 @@ The study also wanted `--new` for the first run, so that a store with nothing in
 `archive --to NEW` is the documented way to begin one, and a registered archive is already refused in an empty store.
 
 **No birth times.** `statx` returns zero for them on ext4 with small inodes, and on most NFS. The stamp was then the inode alone, and a copy
-on a new volume can get the same. It now takes the time of the last change there, which no program can set. A file handle would also
+on a new volume can get the same. It now takes the time of the last change there, which no program can set. That alone still failed the
+reproduction, whose copy is made within the second that such a volume counts in. So a stamp is given only once its second has passed. A file handle would also
 survive a `chmod`, but not every file system has lasting ones.
 
 **A clone at the same path, machine and credentials** is a true limit. A token that each report advances in store and log was weighed, and

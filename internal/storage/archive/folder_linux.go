@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,10 @@ func (f Folder) Stamp(_ context.Context, name string) (string, error) {
 	var info unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, f.path(name), 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &info); err != nil {
 		return "", &fs.PathError{Op: "statx", Path: f.path(name), Err: err}
+	}
+	if info.Mask&unix.STATX_BTIME == 0 { // Such a file system may count whole seconds. No later copy must get this one.
+		const tick = 1100 * time.Millisecond
+		time.Sleep(min(tick, tick-time.Since(time.Unix(info.Ctime.Sec, 0))))
 	}
 	return stampOf(info), nil
 }
