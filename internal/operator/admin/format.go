@@ -53,7 +53,7 @@ func (r Report) CheckCores(format uint32) error {
 	case r.Voting <= r.Cores/2:
 		return fmt.Errorf("only %d of %d cores answer and vote; see tidewater status", r.Voting, r.Cores)
 	}
-	return nil
+	return r.checkArchives(format)
 }
 
 // CheckNoneIsTooOld returns an error if stream.Oldest would stop a node that runs, or if too few cores answer to tell.
