@@ -43,15 +43,16 @@ func (c *indexCommand) Run(ctx context.Context) error {
 
 type awaitCommand struct {
 	clusterFlags
-	Index   uint64        `help:"The command's index." required:"" placeholder:"N" noconfig:""`
-	Name    string        `help:"The subscription's name." required:"" placeholder:"SUBSCRIPTION" noconfig:""`
-	Zone    *string       `help:"Wait only for the depots in this zone." placeholder:"NAME" noconfig:""`
-	Epoch   uint64        `help:"The command's epoch. With it, await fails if a restore has undone the command." placeholder:"N" noconfig:""`
-	Timeout time.Duration `help:"How long to wait. With 0s, each depot is only asked." default:"10s" noconfig:""`
+	Index    uint64        `help:"The command's index." required:"" placeholder:"N" noconfig:""`
+	Name     string        `help:"The subscription's name." required:"" placeholder:"SUBSCRIPTION" noconfig:""`
+	Zone     *string       `help:"Wait only for the depots in this zone." placeholder:"NAME" noconfig:""`
+	Declared bool          `help:"Wait only for the depots that have a declared worker of that name." noconfig:""`
+	Epoch    uint64        `help:"The command's epoch. With it, await fails if a restore has undone the command." placeholder:"N" noconfig:""`
+	Timeout  time.Duration `help:"How long to wait. With 0s, each depot is only asked." default:"10s" noconfig:""`
 }
 
 func (c *awaitCommand) Run(ctx context.Context) error {
-	arrival := current.Arrival{Index: c.Index, Epoch: c.Epoch, Name: c.Name, Timeout: c.Timeout}
+	arrival := current.Arrival{Index: c.Index, Epoch: c.Epoch, Name: c.Name, Timeout: c.Timeout, Declared: c.Declared}
 	if c.Zone != nil {
 		if *c.Zone == "" {
 			return errors.New("--zone is empty; leave it out to wait for every zone")

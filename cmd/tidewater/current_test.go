@@ -20,7 +20,9 @@ func TestIndexAndAwait(t *testing.T) {
 	contains(t, "through a receiver", succeeds(t, "", words("index --json --timeout 1m --node "+depot)...), `{"index":2,`)
 
 	const await = "await --index 2 --name dispatch "
-	fails(t, `no depot is expected to have the subscription "dispatch"`, "", words(await+"--timeout 1m")...)
+	fails(t, `no depot is expected to have the subscription "dispatch"`, "", words(await+"--declared --timeout 1m")...)
+	fails(t, "a worker's id needs the name", "", words("tail --worker north")...)
+	fails(t, "id of a worker", "", words("tail --name dispatch --worker no/rth")...)
 	succeeds(t, "", words("expect "+depot+"/dispatch "+depot+"/batch")...)
 	tail := program(t, words("tail --name dispatch")...)
 	if err := tail.Start(); err != nil {
@@ -49,6 +51,8 @@ func TestIndexAndAwait(t *testing.T) {
 			t.Fatalf("with a depot that has never run, await gave %+v", late)
 		}
 	}
+	succeeds(t, "", words("retire depot/dispatch --count 1")...)
+	succeeds(t, "", words(await+"--timeout 1m")...)
 	kill(d.nodes[0].PID)
 	fails(t, "no read index", "", words("index --timeout 1s")...)
 }

@@ -15,7 +15,7 @@ import (
 
 type expectCommand struct {
 	clusterFlags
-	Names []string `arg:"" name:"name" help:"A receiver's name, or NODE/SUBSCRIPTION. Whatever has run is expected already."`
+	Names []string `arg:"" name:"name" help:"A receiver's name, NODE/SUBSCRIPTION or NODE/SUBSCRIPTION/WORKER. Whatever has run is expected already."`
 	Count int      `help:"Expect so many, numbered as by \"tidewater issue\"." placeholder:"N"`
 }
 
@@ -23,23 +23,31 @@ func (c *expectCommand) Run(ctx context.Context) error {
 	if err := checkCount(c.Count, c.Names); err != nil {
 		return err
 	}
-	change := &v1.ChangeRosterRequest{}
-	for _, name := range c.Names {
+	return c.changeRoster(ctx, &v1.ChangeRosterRequest{Expect: atNumbered(c.Names, c.Count)})
+}
+
+// atNumbered repeats each name for so many numbered receivers.
+func atNumbered(names []string, count int) (all []string) {
+	for _, name := range names {
 		stem, _, _ := strings.Cut(name, "/")
-		for _, receiver := range numbered([]string{stem}, c.Count) {
-			change.Expect = append(change.Expect, receiver+name[len(stem):])
+		for _, receiver := range numbered([]string{stem}, count) {
+			all = append(all, receiver+name[len(stem):])
 		}
 	}
-	return c.changeRoster(ctx, change)
+	return all
 }
 
 type retireCommand struct {
 	clusterFlags
-	Names []string `arg:"" name:"name" help:"A receiver's name, or NODE/SUBSCRIPTION. A subscription that still runs stays expected, and has its workers counted anew."`
+	Names []string `arg:"" name:"name" help:"A receiver's name, NODE/SUBSCRIPTION/WORKER, or NODE/SUBSCRIPTION, which takes all its workers and excuses the node from it. Whatever still runs is declared again."`
+	Count int      `help:"Retire so many, numbered as by \"tidewater issue\"." placeholder:"N"`
 }
 
 func (c *retireCommand) Run(ctx context.Context) error {
-	return c.changeRoster(ctx, &v1.ChangeRosterRequest{Retire: c.Names})
+	if err := checkCount(c.Count, c.Names); err != nil {
+		return err
+	}
+	return c.changeRoster(ctx, &v1.ChangeRosterRequest{Retire: atNumbered(c.Names, c.Count)})
 }
 
 func (f clusterFlags) changeRoster(ctx context.Context, change *v1.ChangeRosterRequest) error {

@@ -29,15 +29,16 @@ type tailCommand struct {
 	clusterFlags
 	snapshotFlags
 	spanFlags
-	New   bool     `help:"Only commands that are committed from now on."`
-	Node  []string `help:"The receiver to read from: its name in --dir, or its host:port. Further ones take over if it fails. Default: the receivers in --dir, or else the cores." placeholder:"NAME"`
-	From  uint64   `help:"The first index to print." default:"1"`
-	Epoch uint64   `help:"The epoch of the command before --from, as --json printed it. With it, tail fails rather than go on in another history." placeholder:"N"`
-	Proof string   `help:"The proof of that command. It needs --epoch."`
-	Count *uint64  `help:"Exit after this many commands." placeholder:"N"`
-	Key   []string `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
-	Name  string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
-	JSON  bool     `help:"Print index, epoch, client, seq, time, lease_time_us, sender, key, data (base64) and proof as one JSON object a line."`
+	New    bool     `help:"Only commands that are committed from now on."`
+	Node   []string `help:"The receiver to read from: its name in --dir, or its host:port. Further ones take over if it fails. Default: the receivers in --dir, or else the cores." placeholder:"NAME"`
+	From   uint64   `help:"The first index to print." default:"1"`
+	Epoch  uint64   `help:"The epoch of the command before --from, as --json printed it. With it, tail fails rather than go on in another history." placeholder:"N"`
+	Proof  string   `help:"The proof of that command. It needs --epoch."`
+	Count  *uint64  `help:"Exit after this many commands." placeholder:"N"`
+	Key    []string `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
+	Name   string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
+	Worker *string  `help:"The worker's id, where a depot has several of one --name. A later tail with the same id ends this one." placeholder:"ID" noconfig:""`
+	JSON   bool     `help:"Print index, epoch, client, seq, time, lease_time_us, sender, key, data (base64) and proof as one JSON object a line."`
 }
 
 // errEnough ends a tail that is to write a snapshot and print no command.
@@ -77,6 +78,9 @@ func (c *tailCommand) Run(ctx context.Context) error {
 	source := subscriber.Keys(c.Key...)
 	if c.Name != "" {
 		source = source.Named(c.Name)
+	}
+	if c.Worker != nil {
+		source = source.Worker(*c.Worker)
 	}
 	source = c.apply(ctx, source, c.spanFlags, func(s tidewater.Snapshot, file string) error {
 		fmt.Fprintf(os.Stderr, "tidewater: wrote the snapshot at index %d to %s\n", s.Index, file)

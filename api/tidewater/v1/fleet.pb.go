@@ -306,7 +306,7 @@ type Spell struct {
 	FromMs          int64   `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	UntilMs         int64   `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	WorstLagSeconds float32 `protobuf:"fixed32,4,opt,name=worst_lag_seconds,json=worstLagSeconds,proto3" json:"worst_lag_seconds,omitempty"`
-	// What it began with: as in Progress, or "waiting" (for word from the cores), "hung" or "silent".
+	// What it began with: as in Progress, or "waiting" (for word from the cores), "hung", "silent" or "unattended".
 	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -379,10 +379,10 @@ func (x *Spell) GetCause() string {
 
 type ChangeRosterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Receivers, or subscriptions as "RECEIVER/NAME", to expect although they may never have run.
+	// Receivers, subscriptions as "RECEIVER/NAME" or workers as "RECEIVER/NAME/ID", to expect although they may never have run.
 	// To give a receiver by itself also says that the roster has all its subscriptions, whatever a restore has undone.
 	Expect []string `protobuf:"bytes,1,rep,name=expect,proto3" json:"expect,omitempty"`
-	// Receivers, or subscriptions as "RECEIVER/NAME", to expect no longer.
+	// Likewise, to expect no longer. "RECEIVER/NAME" takes all its workers, and excuses the receiver from the name.
 	Retire []string `protobuf:"bytes,2,rep,name=retire,proto3" json:"retire,omitempty"`
 	// Says instead that expect has every receiver that the authority has issued and the roster lacks.
 	Issued        bool `protobuf:"varint,3,opt,name=issued,proto3" json:"issued,omitempty"`
@@ -490,7 +490,7 @@ func (x *ChangeRosterResponse) GetExpected() uint32 {
 type RosterEntry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Receiver string                 `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	// Empty for the receiver itself.
+	// NAME, or NAME/ID for a worker with an id. Empty for the receiver itself.
 	Subscription string `protobuf:"bytes,2,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// Odd while it is expected, even once it is retired. The highest one counts.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -582,24 +582,18 @@ type Sighting struct {
 	Room *Room `protobuf:"bytes,9,opt,name=room,proto3" json:"room,omitempty"`
 	// Only between nodes, in a frame with nothing else: answers to questions, by their numbers.
 	Standings map[uint64]*Standing `protobuf:"bytes,10,rep,name=standings,proto3" json:"standings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Likewise: the names of its subscriptions, as soon as there is a new one.
+	// Likewise: the names of its subscriptions. It asks for a poll, since there is news of their workers.
 	Names []string `protobuf:"bytes,12,rep,name=names,proto3" json:"names,omitempty"`
 	// Only between nodes: when it hung, or was late while no core asked.
 	Spells []*Spell `protobuf:"bytes,11,rep,name=spells,proto3" json:"spells,omitempty"`
-	// Only between nodes: the most workers that have run at once, for each subscription that has had several.
-	Crews map[string]uint32 `protobuf:"bytes,13,rep,name=crews,proto3" json:"crews,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Only between nodes: whether it has had a complete Poll, and has kept its subscriptions' names ever since.
+	// Only between nodes: as in Roll, for each worker that is shared. Workers are NAME or NAME/ID.
+	Processes map[string]uint32 `protobuf:"bytes,13,rep,name=processes,proto3" json:"processes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Only between nodes: whether it has had a complete Poll, and has kept its workers ever since.
 	Complete bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
-	// Only between nodes: the generation of the roster in which each subscription's workers were counted, where it knows that.
+	// Only between nodes: each worker's generation in the roster, where it knows that.
 	Generations map[string]uint64 `protobuf:"bytes,15,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Only between nodes: the posts of as many subscriptions as fit.
-	Posts map[string]*Roll `protobuf:"bytes,16,rep,name=posts,proto3" json:"posts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Only between nodes: the names that have guests.
-	Visited []string `protobuf:"bytes,17,rep,name=visited,proto3" json:"visited,omitempty"`
-	// Only between nodes: the last that it was given, until it is given one on this connection.
-	Deposit *Deposit `protobuf:"bytes,18,opt,name=deposit,proto3" json:"deposit,omitempty"`
-	// Only between nodes: the names that have had workers, and no generation yet.
-	NewNames []string `protobuf:"bytes,19,rep,name=new_names,json=newNames,proto3" json:"new_names,omitempty"`
+	// Only between nodes: the workers that have run, and have no generation yet.
+	NewWorkers []string `protobuf:"bytes,19,rep,name=new_workers,json=newWorkers,proto3" json:"new_workers,omitempty"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -698,9 +692,9 @@ func (x *Sighting) GetSpells() []*Spell {
 	return nil
 }
 
-func (x *Sighting) GetCrews() map[string]uint32 {
+func (x *Sighting) GetProcesses() map[string]uint32 {
 	if x != nil {
-		return x.Crews
+		return x.Processes
 	}
 	return nil
 }
@@ -719,30 +713,9 @@ func (x *Sighting) GetGenerations() map[string]uint64 {
 	return nil
 }
 
-func (x *Sighting) GetPosts() map[string]*Roll {
+func (x *Sighting) GetNewWorkers() []string {
 	if x != nil {
-		return x.Posts
-	}
-	return nil
-}
-
-func (x *Sighting) GetVisited() []string {
-	if x != nil {
-		return x.Visited
-	}
-	return nil
-}
-
-func (x *Sighting) GetDeposit() *Deposit {
-	if x != nil {
-		return x.Deposit
-	}
-	return nil
-}
-
-func (x *Sighting) GetNewNames() []string {
-	if x != nil {
-		return x.NewNames
+		return x.NewWorkers
 	}
 	return nil
 }
@@ -948,23 +921,20 @@ type Poll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cores' addresses, in a connection's first frame and after each change.
 	Cores []string `protobuf:"bytes,1,rep,name=cores,proto3" json:"cores,omitempty"`
-	// Subscriptions that the receiver should miss, and those that it should no longer.
-	Expect []string `protobuf:"bytes,2,rep,name=expect,proto3" json:"expect,omitempty"`
+	// Workers that the receiver should no longer miss.
 	Forget []string `protobuf:"bytes,3,rep,name=forget,proto3" json:"forget,omitempty"`
 	// Whether the addresses are those in the log, and not the sender's own configuration.
 	CoresListed bool `protobuf:"varint,5,opt,name=cores_listed,json=coresListed,proto3" json:"cores_listed,omitempty"`
-	// Whom subscriptions belong to, as in Standing, where the receiver has another holder or none.
+	// Whom workers belong to, as in Standing, where the receiver has another holder or none.
 	Holders map[string]string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By their numbers. A frame that has any asks for no report.
 	Questions map[uint64]*Question `protobuf:"bytes,7,rep,name=questions,proto3" json:"questions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The numbers of questions that need no more answers.
 	Closed []uint64 `protobuf:"varint,8,rep,packed,name=closed,proto3" json:"closed,omitempty"`
-	// Whether expect leaves out no subscription that the receiver has had and does not know of.
+	// Whether rolls leaves out no worker that the receiver has had and does not know of.
 	Complete bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
-	// What the roster has on expected subscriptions, where the receiver has another generation or fewer workers.
-	Rolls map[string]*Roll `protobuf:"bytes,10,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Set at each change.
-	Deposit       *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// What the roster has on expected workers, where the receiver has another generation or fewer processes.
+	Rolls         map[string]*Roll `protobuf:"bytes,10,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,13 +972,6 @@ func (*Poll) Descriptor() ([]byte, []int) {
 func (x *Poll) GetCores() []string {
 	if x != nil {
 		return x.Cores
-	}
-	return nil
-}
-
-func (x *Poll) GetExpect() []string {
-	if x != nil {
-		return x.Expect
 	}
 	return nil
 }
@@ -1062,20 +1025,12 @@ func (x *Poll) GetRolls() map[string]*Roll {
 	return nil
 }
 
-func (x *Poll) GetDeposit() *Deposit {
-	if x != nil {
-		return x.Deposit
-	}
-	return nil
-}
-
-// Roll is the most workers that have run at once in one generation of a subscription.
+// Roll is what the roster has on a worker.
 type Roll struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Workers    uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
-	// For each HOLDER/PREFIX, the most workers with those credentials that have read those keys at once.
-	Posts         map[string]uint32 `protobuf:"bytes,3,rep,name=posts,proto3" json:"posts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// More than 1 if several processes have shared it in that generation.
+	Processes     uint32 `protobuf:"varint,2,opt,name=processes,proto3" json:"processes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,197 +1072,11 @@ func (x *Roll) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *Roll) GetWorkers() uint32 {
+func (x *Roll) GetProcesses() uint32 {
 	if x != nil {
-		return x.Workers
+		return x.Processes
 	}
 	return 0
-}
-
-func (x *Roll) GetPosts() map[string]uint32 {
-	if x != nil {
-		return x.Posts
-	}
-	return nil
-}
-
-// What the roster has on subscriptions at cores. Receivers keep it, since a restore makes the cores forget.
-type Deposit struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By CORE/NAME.
-	Rolls         map[string]*Roll `protobuf:"bytes,1,rep,name=rolls,proto3" json:"rolls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Deposit) Reset() {
-	*x = Deposit{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Deposit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Deposit) ProtoMessage() {}
-
-func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
-func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Deposit) GetRolls() map[string]*Roll {
-	if x != nil {
-		return x.Rolls
-	}
-	return nil
-}
-
-// A worker that reads at a standby.
-type Guest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Made of its holder and its instance, or 0 if it has no instance.
-	Badge     uint64 `protobuf:"fixed64,1,opt,name=badge,proto3" json:"badge,omitempty"`
-	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	Epoch     uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// What it reads, as in Roll's posts, if there is room.
-	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Guest) Reset() {
-	*x = Guest{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Guest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Guest) ProtoMessage() {}
-
-func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
-func (*Guest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Guest) GetBadge() uint64 {
-	if x != nil {
-		return x.Badge
-	}
-	return 0
-}
-
-func (x *Guest) GetNextIndex() uint64 {
-	if x != nil {
-		return x.NextIndex
-	}
-	return 0
-}
-
-func (x *Guest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Guest) GetPrefixes() []string {
-	if x != nil {
-		return x.Prefixes
-	}
-	return nil
-}
-
-// A post that is filled only if workers that have not given their keys read it.
-type Vacancy struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// How many it lacks, and the badges of those workers.
-	Workers       uint32   `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
-	Candidates    []uint64 `protobuf:"fixed64,3,rep,packed,name=candidates,proto3" json:"candidates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Vacancy) Reset() {
-	*x = Vacancy{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Vacancy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Vacancy) ProtoMessage() {}
-
-func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
-func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Vacancy) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *Vacancy) GetWorkers() uint32 {
-	if x != nil {
-		return x.Workers
-	}
-	return 0
-}
-
-func (x *Vacancy) GetCandidates() []uint64 {
-	if x != nil {
-		return x.Candidates
-	}
-	return nil
 }
 
 // Question asks a receiver where a subscription stands: now, and when it has applied an index or otherwise changes.
@@ -1321,7 +1090,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1102,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[16]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1115,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Question) GetName() string {
@@ -1366,31 +1135,24 @@ func (x *Question) GetIndex() uint64 {
 // Standing is where a named subscription stands at one process of a receiver.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The position of its slowest subscriber. 0 if that is not known.
+	// The position of its slowest worker. 0 if that is not known.
 	NextIndex uint64 `protobuf:"varint,1,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	Epoch     uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The name in its subscribers' credentials, in lower case. Empty inside the receiver's process.
+	// The workers behind that position: for each id, the name in its credentials, in lower case.
+	// That name is empty inside the receiver's process.
+	Holders map[string]string `protobuf:"bytes,23,rep,name=holders,proto3" json:"holders,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Stands for holders if that is empty: the name of the one worker, which has no id.
 	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	// Whether its application is there.
+	// Whether any worker runs, and whether the slowest does not.
 	Present bool `protobuf:"varint,4,opt,name=present,proto3" json:"present,omitempty"`
-	// How many of the workers behind that position have run at once, and the most that ever have at this process.
-	Workers     uint32 `protobuf:"varint,11,opt,name=workers,proto3" json:"workers,omitempty"`
-	MostWorkers uint32 `protobuf:"varint,12,opt,name=most_workers,json=mostWorkers,proto3" json:"most_workers,omitempty"`
-	// Whether some cannot be told apart.
+	Gone    bool `protobuf:"varint,24,opt,name=gone,proto3" json:"gone,omitempty"`
+	// As in Roll, for the worker that has had most.
+	Processes uint32 `protobuf:"varint,12,opt,name=processes,proto3" json:"processes,omitempty"`
+	// Whether calls under one instance, or none, have lately overlapped. They may be those of two processes.
 	Anonymous bool `protobuf:"varint,13,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
-	// Whether one may have been served past a limit, and so not counted.
-	Crowded bool `protobuf:"varint,14,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	// Only for the index 0: how many workers have shown life since the question, and whether others may yet.
-	Running uint32 `protobuf:"varint,15,opt,name=running,proto3" json:"running,omitempty"`
-	Unsure  bool   `protobuf:"varint,16,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	// As in Roll, and whether the workers leave one of those unfilled.
-	Posts  map[string]uint32 `protobuf:"bytes,17,rep,name=posts,proto3" json:"posts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Vacant bool              `protobuf:"varint,18,opt,name=vacant,proto3" json:"vacant,omitempty"`
-	// The badges of the workers, as in Guest.
-	Counted []uint64 `protobuf:"fixed64,19,rep,packed,name=counted,proto3" json:"counted,omitempty"`
-	Guests  []*Guest `protobuf:"bytes,20,rep,name=guests,proto3" json:"guests,omitempty"`
-	// If there are any, nothing else makes it vacant.
-	Vacancies []*Vacancy `protobuf:"bytes,22,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	// Whether a worker runs that the receiver does not ask the cores to record: it has no room, was just retired,
+	// or is a guest that its own node has not answered.
+	Unlisted bool `protobuf:"varint,14,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1399,16 +1161,14 @@ type Standing struct {
 	Answered bool `protobuf:"varint,8,opt,name=answered,proto3" json:"answered,omitempty"`
 	Lost     bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Whether it has reported the subscription, and the roster has yet to show that.
-	Unrecorded bool `protobuf:"varint,10,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
-	// Whether its last report showed a guest of the name.
-	Visited       bool `protobuf:"varint,21,opt,name=visited,proto3" json:"visited,omitempty"`
+	Unrecorded    bool `protobuf:"varint,10,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[17]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1180,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[17]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1193,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -1450,6 +1210,13 @@ func (x *Standing) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Standing) GetHolders() map[string]string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 func (x *Standing) GetHolder() string {
 	if x != nil {
 		return x.Holder
@@ -1464,16 +1231,16 @@ func (x *Standing) GetPresent() bool {
 	return false
 }
 
-func (x *Standing) GetWorkers() uint32 {
+func (x *Standing) GetGone() bool {
 	if x != nil {
-		return x.Workers
+		return x.Gone
 	}
-	return 0
+	return false
 }
 
-func (x *Standing) GetMostWorkers() uint32 {
+func (x *Standing) GetProcesses() uint32 {
 	if x != nil {
-		return x.MostWorkers
+		return x.Processes
 	}
 	return 0
 }
@@ -1485,60 +1252,11 @@ func (x *Standing) GetAnonymous() bool {
 	return false
 }
 
-func (x *Standing) GetCrowded() bool {
+func (x *Standing) GetUnlisted() bool {
 	if x != nil {
-		return x.Crowded
+		return x.Unlisted
 	}
 	return false
-}
-
-func (x *Standing) GetRunning() uint32 {
-	if x != nil {
-		return x.Running
-	}
-	return 0
-}
-
-func (x *Standing) GetUnsure() bool {
-	if x != nil {
-		return x.Unsure
-	}
-	return false
-}
-
-func (x *Standing) GetPosts() map[string]uint32 {
-	if x != nil {
-		return x.Posts
-	}
-	return nil
-}
-
-func (x *Standing) GetVacant() bool {
-	if x != nil {
-		return x.Vacant
-	}
-	return false
-}
-
-func (x *Standing) GetCounted() []uint64 {
-	if x != nil {
-		return x.Counted
-	}
-	return nil
-}
-
-func (x *Standing) GetGuests() []*Guest {
-	if x != nil {
-		return x.Guests
-	}
-	return nil
-}
-
-func (x *Standing) GetVacancies() []*Vacancy {
-	if x != nil {
-		return x.Vacancies
-	}
-	return nil
 }
 
 func (x *Standing) GetReceiver() string {
@@ -1579,13 +1297,6 @@ func (x *Standing) GetLost() bool {
 func (x *Standing) GetUnrecorded() bool {
 	if x != nil {
 		return x.Unrecorded
-	}
-	return false
-}
-
-func (x *Standing) GetVisited() bool {
-	if x != nil {
-		return x.Visited
 	}
 	return false
 }
@@ -1639,7 +1350,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\xa1\b\n" +
+	"\f_age_seconds\"\xe9\x06\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1649,14 +1360,12 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tstandings\x18\n" +
 	" \x03(\v2%.tidewater.v1.Sighting.StandingsEntryR\tstandings\x12\x14\n" +
 	"\x05names\x18\f \x03(\tR\x05names\x12+\n" +
-	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x127\n" +
-	"\x05crews\x18\r \x03(\v2!.tidewater.v1.Sighting.CrewsEntryR\x05crews\x12\x1a\n" +
+	"\x06spells\x18\v \x03(\v2\x13.tidewater.v1.SpellR\x06spells\x12C\n" +
+	"\tprocesses\x18\r \x03(\v2%.tidewater.v1.Sighting.ProcessesEntryR\tprocesses\x12\x1a\n" +
 	"\bcomplete\x18\x0e \x01(\bR\bcomplete\x12I\n" +
-	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x127\n" +
-	"\x05posts\x18\x10 \x03(\v2!.tidewater.v1.Sighting.PostsEntryR\x05posts\x12\x18\n" +
-	"\avisited\x18\x11 \x03(\tR\avisited\x12/\n" +
-	"\adeposit\x18\x12 \x01(\v2\x15.tidewater.v1.DepositR\adeposit\x12\x1b\n" +
-	"\tnew_names\x18\x13 \x03(\tR\bnewNames\x12\x1f\n" +
+	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x12\x1f\n" +
+	"\vnew_workers\x18\x13 \x03(\tR\n" +
+	"newWorkers\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
@@ -1664,18 +1373,13 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x12recent_lag_seconds\x18\b \x03(\x02R\x10recentLagSeconds\x1aT\n" +
 	"\x0eStandingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.StandingR\x05value:\x028\x01\x1a8\n" +
-	"\n" +
-	"CrewsEntry\x12\x10\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tidewater.v1.StandingR\x05value:\x028\x01\x1a<\n" +
+	"\x0eProcessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aL\n" +
-	"\n" +
-	"PostsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x10\x10\x13\"\xc4\x01\n" +
 	"\x04Room\x125\n" +
 	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
 	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
@@ -1688,10 +1392,9 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\treporting\x18\x04 \x01(\rR\treporting\x12\x14\n" +
 	"\x05known\x18\x05 \x01(\rR\x05known\x12\x12\n" +
 	"\x04core\x18\x06 \x01(\tR\x04core\x12!\n" +
-	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xf3\x04\n" +
+	"\ffrom_seconds\x18\a \x01(\x03R\vfromSeconds\"\xb6\x04\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05cores\x18\x01 \x03(\tR\x05cores\x12\x16\n" +
-	"\x06expect\x18\x02 \x03(\tR\x06expect\x12\x16\n" +
 	"\x06forget\x18\x03 \x03(\tR\x06forget\x12!\n" +
 	"\fcores_listed\x18\x05 \x01(\bR\vcoresListed\x129\n" +
 	"\aholders\x18\x06 \x03(\v2\x1f.tidewater.v1.Poll.HoldersEntryR\aholders\x12?\n" +
@@ -1699,8 +1402,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x06closed\x18\b \x03(\x04R\x06closed\x12\x1a\n" +
 	"\bcomplete\x18\t \x01(\bR\bcomplete\x123\n" +
 	"\x05rolls\x18\n" +
-	" \x03(\v2\x1d.tidewater.v1.Poll.RollsEntryR\x05rolls\x12/\n" +
-	"\adeposit\x18\v \x01(\v2\x15.tidewater.v1.DepositR\adeposit\x1a:\n" +
+	" \x03(\v2\x1d.tidewater.v1.Poll.RollsEntryR\x05rolls\x1a:\n" +
 	"\fHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aT\n" +
@@ -1710,55 +1412,26 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"RollsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01J\x04\b\x04\x10\x05R\x06roster\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01J\x04\b\x02\x10\x03J\x04\b\x04\x10\x05J\x04\b\v\x10\fR\x06roster\"J\n" +
 	"\x04Roll\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x18\n" +
-	"\aworkers\x18\x02 \x01(\rR\aworkers\x123\n" +
-	"\x05posts\x18\x03 \x03(\v2\x1d.tidewater.v1.Roll.PostsEntryR\x05posts\x1a8\n" +
-	"\n" +
-	"PostsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8f\x01\n" +
-	"\aDeposit\x126\n" +
-	"\x05rolls\x18\x01 \x03(\v2 .tidewater.v1.Deposit.RollsEntryR\x05rolls\x1aL\n" +
-	"\n" +
-	"RollsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.tidewater.v1.RollR\x05value:\x028\x01\"n\n" +
-	"\x05Guest\x12\x14\n" +
-	"\x05badge\x18\x01 \x01(\x06R\x05badge\x12\x1d\n" +
-	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"[\n" +
-	"\aVacancy\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
-	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x1e\n" +
-	"\n" +
-	"candidates\x18\x03 \x03(\x06R\n" +
-	"candidates\"4\n" +
+	"generation\x12\x1c\n" +
+	"\tprocesses\x18\x02 \x01(\rR\tprocessesJ\x04\b\x03\x10\x04\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd3\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x03\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12=\n" +
+	"\aholders\x18\x17 \x03(\v2#.tidewater.v1.Standing.HoldersEntryR\aholders\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x18\n" +
-	"\apresent\x18\x04 \x01(\bR\apresent\x12\x18\n" +
-	"\aworkers\x18\v \x01(\rR\aworkers\x12!\n" +
-	"\fmost_workers\x18\f \x01(\rR\vmostWorkers\x12\x1c\n" +
-	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x18\n" +
-	"\acrowded\x18\x0e \x01(\bR\acrowded\x12\x18\n" +
-	"\arunning\x18\x0f \x01(\rR\arunning\x12\x16\n" +
-	"\x06unsure\x18\x10 \x01(\bR\x06unsure\x127\n" +
-	"\x05posts\x18\x11 \x03(\v2!.tidewater.v1.Standing.PostsEntryR\x05posts\x12\x16\n" +
-	"\x06vacant\x18\x12 \x01(\bR\x06vacant\x12\x18\n" +
-	"\acounted\x18\x13 \x03(\x06R\acounted\x12+\n" +
-	"\x06guests\x18\x14 \x03(\v2\x13.tidewater.v1.GuestR\x06guests\x123\n" +
-	"\tvacancies\x18\x16 \x03(\v2\x15.tidewater.v1.VacancyR\tvacancies\x12\x1a\n" +
+	"\apresent\x18\x04 \x01(\bR\apresent\x12\x12\n" +
+	"\x04gone\x18\x18 \x01(\bR\x04gone\x12\x1c\n" +
+	"\tprocesses\x18\f \x01(\rR\tprocesses\x12\x1c\n" +
+	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x1a\n" +
+	"\bunlisted\x18\x0e \x01(\bR\bunlisted\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +
@@ -1767,12 +1440,10 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"unrecorded\x18\n" +
 	" \x01(\bR\n" +
-	"unrecorded\x12\x18\n" +
-	"\avisited\x18\x15 \x01(\bR\avisited\x1a8\n" +
-	"\n" +
-	"PostsEntry\x12\x10\n" +
+	"unrecorded\x1a:\n" +
+	"\fHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012U\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\x0f\x10\x172U\n" +
 	"\fFleetService\x12E\n" +
 	"\x05Fleet\x12\x1a.tidewater.v1.FleetRequest\x1a\x1b.tidewater.v1.FleetResponse\"\x03\x90\x02\x012f\n" +
 	"\rRosterService\x12U\n" +
@@ -1790,7 +1461,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -1805,64 +1476,49 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*LagSample)(nil),            // 10: tidewater.v1.LagSample
 	(*Poll)(nil),                 // 11: tidewater.v1.Poll
 	(*Roll)(nil),                 // 12: tidewater.v1.Roll
-	(*Deposit)(nil),              // 13: tidewater.v1.Deposit
-	(*Guest)(nil),                // 14: tidewater.v1.Guest
-	(*Vacancy)(nil),              // 15: tidewater.v1.Vacancy
-	(*Question)(nil),             // 16: tidewater.v1.Question
-	(*Standing)(nil),             // 17: tidewater.v1.Standing
-	nil,                          // 18: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 19: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 20: tidewater.v1.Sighting.CrewsEntry
-	nil,                          // 21: tidewater.v1.Sighting.GenerationsEntry
-	nil,                          // 22: tidewater.v1.Sighting.PostsEntry
-	nil,                          // 23: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 24: tidewater.v1.Poll.QuestionsEntry
-	nil,                          // 25: tidewater.v1.Poll.RollsEntry
-	nil,                          // 26: tidewater.v1.Roll.PostsEntry
-	nil,                          // 27: tidewater.v1.Deposit.RollsEntry
-	nil,                          // 28: tidewater.v1.Standing.PostsEntry
-	(*NodeStatus)(nil),           // 29: tidewater.v1.NodeStatus
+	(*Question)(nil),             // 13: tidewater.v1.Question
+	(*Standing)(nil),             // 14: tidewater.v1.Standing
+	nil,                          // 15: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 16: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 17: tidewater.v1.Sighting.ProcessesEntry
+	nil,                          // 18: tidewater.v1.Sighting.GenerationsEntry
+	nil,                          // 19: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 20: tidewater.v1.Poll.QuestionsEntry
+	nil,                          // 21: tidewater.v1.Poll.RollsEntry
+	nil,                          // 22: tidewater.v1.Standing.HoldersEntry
+	(*NodeStatus)(nil),           // 23: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	7,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
 	8,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
 	10, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	18, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	15, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
 	2,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
 	4,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
 	10, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
 	3,  // 7: tidewater.v1.Hour.starts:type_name -> tidewater.v1.Start
-	29, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	23, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
 	9,  // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	19, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	16, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
 	4,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	20, // 12: tidewater.v1.Sighting.crews:type_name -> tidewater.v1.Sighting.CrewsEntry
-	21, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
-	22, // 14: tidewater.v1.Sighting.posts:type_name -> tidewater.v1.Sighting.PostsEntry
-	13, // 15: tidewater.v1.Sighting.deposit:type_name -> tidewater.v1.Deposit
-	23, // 16: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	24, // 17: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	25, // 18: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
-	13, // 19: tidewater.v1.Poll.deposit:type_name -> tidewater.v1.Deposit
-	26, // 20: tidewater.v1.Roll.posts:type_name -> tidewater.v1.Roll.PostsEntry
-	27, // 21: tidewater.v1.Deposit.rolls:type_name -> tidewater.v1.Deposit.RollsEntry
-	28, // 22: tidewater.v1.Standing.posts:type_name -> tidewater.v1.Standing.PostsEntry
-	14, // 23: tidewater.v1.Standing.guests:type_name -> tidewater.v1.Guest
-	15, // 24: tidewater.v1.Standing.vacancies:type_name -> tidewater.v1.Vacancy
-	17, // 25: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	12, // 26: tidewater.v1.Sighting.PostsEntry.value:type_name -> tidewater.v1.Roll
-	16, // 27: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	12, // 28: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
-	12, // 29: tidewater.v1.Deposit.RollsEntry.value:type_name -> tidewater.v1.Roll
-	0,  // 30: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	5,  // 31: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 32: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	6,  // 33: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	32, // [32:34] is the sub-list for method output_type
-	30, // [30:32] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	17, // 12: tidewater.v1.Sighting.processes:type_name -> tidewater.v1.Sighting.ProcessesEntry
+	18, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
+	19, // 14: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	20, // 15: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	21, // 16: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
+	22, // 17: tidewater.v1.Standing.holders:type_name -> tidewater.v1.Standing.HoldersEntry
+	14, // 18: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	13, // 19: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	12, // 20: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
+	0,  // 21: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	5,  // 22: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 23: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	6,  // 24: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1878,7 +1534,7 @@ func file_tidewater_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -639,14 +639,17 @@ type Subscriber struct {
 	// 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit.
 	// It may be empty beside an instance, to report progress but not be missed.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Tells apart processes that use one name: a random number for each. It may be left out.
+	// The worker's id, where a depot has several of one name. It has the form of a name, outlasts restarts, and needs
+	// an instance. Once a later process has given it, the calls of the earlier fail with ABORTED.
+	Worker string `protobuf:"bytes,6,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Tells apart processes: a random number that each draws at its start.
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
-	// Set at a node that only stands in for the application's own, and should not miss it.
+	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
-	// For a worker that asks for all keys only for a while: the prefixes that it applies.
-	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
-	// Set by a guest until its own node has answered it. Then it reports here once without this. If it ends before, this node misses it.
+	// Set by a guest until its own node has answered it. While it reads here, this node then answers Await with a no.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
+	// It is ignored. Programs for v0.5.0 send it.
+	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
 	ReadsFormat   uint32 `protobuf:"varint,15,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -690,6 +693,13 @@ func (x *Subscriber) GetName() string {
 	return ""
 }
 
+func (x *Subscriber) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
 func (x *Subscriber) GetInstance() uint64 {
 	if x != nil {
 		return x.Instance
@@ -704,18 +714,18 @@ func (x *Subscriber) GetGuest() bool {
 	return false
 }
 
-func (x *Subscriber) GetApplies() []string {
-	if x != nil {
-		return x.Applies
-	}
-	return nil
-}
-
 func (x *Subscriber) GetStray() bool {
 	if x != nil {
 		return x.Stray
 	}
 	return false
+}
+
+func (x *Subscriber) GetApplies() []string {
+	if x != nil {
+		return x.Applies
+	}
+	return nil
 }
 
 func (x *Subscriber) GetReadsFormat() uint32 {
@@ -732,9 +742,9 @@ type ReportRequest struct {
 	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// The epoch of the command before it. Without it, status cannot tell that a restore has undone that command.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// For a worker that reads at another node: its prefixes, or one empty prefix for all keys.
+	// It is ignored. Programs for v0.5.0 send it.
 	Keys []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Set in such a worker's last report. Without it, the worker counts as running while this connection is open.
+	// Set in a process's last report. Without it, one that reads at another node counts as running for 5 s more.
 	Last          bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1495,14 +1505,15 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xa5\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xbd\x01\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06worker\x18\x06 \x01(\tR\x06worker\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
-	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x18\n" +
-	"\aapplies\x18\x04 \x03(\tR\aapplies\x12\x14\n" +
-	"\x05stray\x18\x05 \x01(\bR\x05stray\x12!\n" +
+	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x14\n" +
+	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x18\n" +
+	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +
 	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\xa6\x01\n" +
 	"\rReportRequest\x128\n" +
 	"\n" +

@@ -30,11 +30,15 @@ var ErrNotExpected = errors.New("no depot is expected to have the subscription")
 var ErrRosterIncomplete = errors.New(
 	`the restored roster may lack depots that joined after the backup; run "tidewater found" on the admin machine`)
 
+var errOldCore = errors.New("the core that answered is of v0.5.0, and leaves out depots that have never run the subscription; " +
+	"upgrade all cores, or await only declared workers (--declared)")
+
 // Arrival is what Await waits for. Its fields are as in v1.AwaitRequest.
 type Arrival struct {
 	Index, Epoch uint64
 	Name, Zone   string
 	Timeout      time.Duration
+	Declared     bool
 }
 
 // Check accepts what can be waited for.
@@ -91,15 +95,14 @@ func (e *StragglersError) Error() string {
 
 // remedies has the reasons that waiting may not end.
 var remedies = []struct{ reason, text string }{
-	{"short", "fewer workers run, or read some keys, than once did: start the others, each with an instance of its own, " +
-		"or have them counted anew with tidewater retire DEPOT/NAME"},
-	{"anonymous", "the workers' reports cannot be told apart: give each a random subscriber.instance"},
-	{"crowded", fmt.Sprintf("the depot has had too many to count (%d names, %d workers of one, or hundreds of prefixes): "+
-		"run tidewater retire DEPOT/NAME for those that have gone", progress.MaxNames, progress.MaxWorkers)},
-	{"unknown", "a restore may have lost the subscription or some of its workers: start all that belong there, " +
+	{"absent", "the subscription has never run there: start it, excuse the depot with tidewater retire DEPOT/NAME, " +
+		"or await only declared workers (--declared)"},
+	{"unattended", "a worker is missing: start it, or retire it. tidewater status --fleet names it"},
+	{"shared", "several processes have run as one worker: give each an id of its own (--worker), " +
+		"and then run tidewater retire DEPOT/NAME"},
+	{"crowded", fmt.Sprintf("the depot has over %d workers: retire those that have gone", progress.MaxWorkers)},
+	{"unknown", "a restore may have lost some of its workers: start all that belong there, " +
 		"and say so with tidewater expect DEPOT, or once for all cores with tidewater expect CORE"},
-	{"guest", "a worker reads there whose first address has not heard of it: start that node, or correct the address. " +
-		"If it has ended, start it again and run tidewater retire STANDBY/NAME"},
 }
 
 // Await waits at a core, and at another if that one fails. It returns how many depots have applied the index.
@@ -138,6 +141,7 @@ func (c *Client) awaitAt(ctx context.Context, core string, a Arrival) (depots in
 	service := tidewaterv1connect.NewAwaitServiceClient(c.HTTP, "https://"+core, limit)
 	response, err := service.Await(ctx, connect.NewRequest(&v1.AwaitRequest{
 		Index: a.Index, Epoch: a.Epoch, Name: a.Name, Zone: a.Zone, TimeoutMs: uint32(a.Timeout.Milliseconds()),
+		Declared: a.Declared,
 	}))
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return 0, a.NotExpected()
@@ -149,6 +153,9 @@ func (c *Client) awaitAt(ctx context.Context, core string, a Arrival) (depots in
 		return 0, cmp.Or(subscribe.FinalError(err, subscribe.Position{Index: a.Index, Epoch: a.Epoch}), err)
 	}
 	expected := int(response.Msg.GetExpected())
+	if response.Msg.GetApplied() && !a.Declared && !response.Msg.GetWholeRoster() {
+		return 0, errOldCore
+	}
 	if response.Msg.GetApplied() {
 		return expected, nil
 	}

@@ -3,7 +3,6 @@ package subscribe
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +22,7 @@ type tracker interface {
 	Waiting()
 	Handed(*stream.Signed)
 	Applied(next progress.Position)
+	Replaced() context.Context
 	Close()
 }
 
@@ -31,25 +31,37 @@ type untracked struct{}
 func (untracked) Waiting()                  {}
 func (untracked) Handed(*stream.Signed)     {}
 func (untracked) Applied(progress.Position) {}
+func (untracked) Replaced() context.Context { return nil }
 func (untracked) Close()                    {}
 
-type applyingKey struct{}
-
-// Applying returns a context under which a new subscription to all keys counts as a worker of only some.
-func Applying(ctx context.Context, keys stream.Prefixes) context.Context {
-	return context.WithValue(ctx, applyingKey{}, keys)
-}
-
-func (s *Subscription) appliedKeys(ctx context.Context) stream.Prefixes {
-	if keys, given := ctx.Value(applyingKey{}).(stream.Prefixes); given && len(s.keys) == 0 {
-		return keys
-	}
-	return s.keys
-}
-
 // ShowOn shows a new subscription to a node of this process on that node's board.
-func (s *Subscription) ShowOn(ctx context.Context, board *progress.Board, who progress.Subscriber) {
-	s.tracker = board.OpenCall(who, s.progressAt(s.at.Index), progress.Call{Keys: s.appliedKeys(ctx)})
+func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) (*progress.Reader, error) {
+	reader, err := board.Open(who, s.progressAt(s.at.Index))
+	if err != nil {
+		return nil, err
+	}
+	s.tracker = reader
+	return reader, nil
+}
+
+// Next waits for more commands, or a later time. The run may be used until the next call. After an error of ctx,
+// the subscription can go on with another context. It fails with progress.ErrReplaced once its worker has a later process.
+func (s *Subscription) Next(ctx context.Context) (Run, error) {
+	replaced := s.tracker.Replaced()
+	if replaced == nil {
+		return s.nextRun(ctx)
+	}
+	if replaced.Err() != nil {
+		return Run{}, progress.ErrReplaced
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(replaced, cancel)()
+	run, err := s.nextRun(ctx)
+	if replaced.Err() != nil {
+		return Run{}, progress.ErrReplaced
+	}
+	return run, err
 }
 
 // Applied says that the application is done with all before an index.
@@ -62,10 +74,12 @@ func (s *Subscription) progressAt(index uint64) progress.Position {
 
 // caller returns who makes a call, under the name that it gives, if any.
 func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, error) {
-	who := progress.Subscriber{Name: given.GetName(), Instance: given.GetInstance(), Guest: given.GetGuest(), Holder: rpc.Caller(ctx).Name}
-	who.ReadsFormat = given.GetReadsFormat()
-	if given != nil && (who.Name != "" || who.Instance == 0) {
-		if err := progress.CheckName(who.Name); err != nil {
+	who := progress.Subscriber{
+		Name: given.GetName(), Worker: given.GetWorker(), Instance: given.GetInstance(), Guest: given.GetGuest(),
+		Unheard: given.GetStray(), Holder: rpc.Caller(ctx).Name, ReadsFormat: given.GetReadsFormat(),
+	}
+	if given != nil && (who.Name != "" || who.Worker != "" || who.Instance == 0) {
+		if err := who.Check(); err != nil {
 			return who, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
@@ -78,21 +92,10 @@ func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscribe
 	if err != nil {
 		return nil, err
 	}
-	line := rpc.Session(ctx)
-	if who.Name != "" {
-		line.Probe()
+	reader, err := s.ShowOn(h.Progress, who)
+	if err != nil {
+		return nil, ToConnect(err)
 	}
-	keys := s.keys
-	if len(keys) == 0 {
-		keys = given.GetApplies()
-	}
-	if err := keys.Check(); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	call := progress.Call{Life: ctx, Line: line, Keys: slices.Sorted(slices.Values(keys))}
-	reader := h.Progress.OpenCall(who, s.progressAt(s.at.Index), call)
-	h.Progress.SetStray(who, given.GetStray())
-	s.tracker = reader
 	return reader, nil
 }
 
@@ -102,18 +105,10 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 	if err != nil {
 		return nil, err
 	}
-	if err := stream.Prefixes(req.Msg.GetKeys()).Check(); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
 	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
-	line := rpc.Session(ctx)
-	if who.Name != "" {
-		line.Probe()
-	}
-	undated := h.Progress.ReportFrom(line, who, next, req.Msg.GetKeys()...)
-	h.Progress.SetStray(who, req.Msg.GetSubscriber().GetStray())
-	if req.Msg.GetLast() {
-		h.Progress.Leave(who)
+	undated, err := h.Progress.Report(who, next, req.Msg.GetLast())
+	if err != nil {
+		return nil, ToConnect(err)
 	}
 	if undated != nil {
 		h.date(ctx, undated, who.Holder, next.Index)
@@ -136,15 +131,16 @@ func (h Handler) date(ctx context.Context, reader *progress.Reader, holder strin
 }
 
 // reporter tells other nodes how far a subscription has got: the one that it reads
-// from and, if it has a name, always the preferred one, which would otherwise miss it.
+// from and, if it has a name, always the preferred one, at which it is a worker.
 type reporter struct {
 	untracked
 	remote *Remote
 	who    progress.Subscriber
-	keys   []string
 	next   progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
+	// heard says that the preferred node has answered at all.
+	heard atomic.Bool
 	// moved is raised when next has.
 	moved   wake.Signal
 	current atomic.Int64 // in remote.nodes()
@@ -153,20 +149,20 @@ type reporter struct {
 	// follow reports to one node. It runs for each place below followed.
 	follow   func(place int)
 	followed int
-	// known says that the preferred node has answered. strayAt has the places that were told otherwise, until they hear of that.
-	known   atomic.Bool
-	strayAt sync.Map
-	// closed says that the next reports are the last.
+	// replaced is as in progress.Reader, and replace ends it.
+	replaced context.Context
+	replace  context.CancelFunc
+	// closed says that the next report is the last.
 	closed bool
 }
 
 // ReportAs reports the progress of a new subscription to a Remote, until it is closed.
-func (s *Subscription) ReportAs(opening context.Context, who progress.Subscriber) {
+func (s *Subscription) ReportAs(who progress.Subscriber) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
-	r := &reporter{remote: cursor.Remote, who: who, keys: s.appliedKeys(opening), moved: wake.New(), stop: stop}
-	if len(r.keys) == 0 {
-		r.keys = []string{""}
+	r := &reporter{remote: cursor.Remote, who: who, moved: wake.New(), stop: stop}
+	if who.Worker != "" {
+		r.replaced, r.replace = context.WithCancel(context.Background())
 	}
 	r.told = s.progressAt(s.at.Index)
 	r.next.Store(r.told)
@@ -177,12 +173,12 @@ func (s *Subscription) ReportAs(opening context.Context, who progress.Subscriber
 			return
 		}
 		for wake.After(ctx, progress.ReportEvery) == nil {
-			if _, stray := r.strayAt.Load(place); stray || int64(place) == r.current.Load() {
+			if int64(place) == r.current.Load() {
 				r.report(ctx, place)
 			}
 		}
 	}
-	r.moveTo(cursor.node, s.keys)
+	r.moveTo(cursor.node)
 }
 
 // reportPromptly also tells the preferred node of each move, since somebody may await it.
@@ -202,31 +198,35 @@ func (r *reporter) reportPromptly(ctx context.Context) {
 func (r *reporter) report(ctx context.Context, place int) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	next, who := r.next.Load(), r.at(place)
+	next := r.next.Load()
 	_, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
-		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next.Index, Epoch: next.Epoch, Keys: r.keys, Last: r.closed}))
-	switch {
-	case err != nil: // The subscription itself says so when a node fails.
-	case place == 0:
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch, Last: r.closed}))
+	r.heed(place, err) // Of any other failure of a node, the subscription itself tells.
+	if err == nil && place == 0 {
 		r.told = next
-		r.known.Store(true)
-	case !who.GetStray():
-		r.strayAt.Delete(place)
+		r.heard.Store(true)
 	}
 }
 
-// at returns what to say of itself in a call that is about to be made.
+// heed ends the subscription if a node's error says that it is replaced. Only its own node can know that. r may be nil.
+func (r *reporter) heed(place int, err error) (replaced bool) {
+	replaced = r != nil && r.replace != nil && place == 0 && connect.CodeOf(err) == connect.CodeAborted
+	if replaced {
+		r.replace()
+	}
+	return replaced
+}
+
+// at returns what to say of itself at a node.
 func (r *reporter) at(place int) *v1.Subscriber {
-	stray := place > 0 && r.who.Name != "" && !r.known.Load()
-	if stray {
-		r.strayAt.Store(place, true)
-		r.moved.Raise()
+	return &v1.Subscriber{
+		Name: r.who.Name, Worker: r.who.Worker, Instance: r.who.Instance, ReadsFormat: uint32(stream.Latest),
+		Guest: place > 0, Stray: place > 0 && !r.heard.Load(),
 	}
-	return &v1.Subscriber{Name: r.who.Name, Instance: r.who.Instance, Guest: place > 0, Stray: stray, ReadsFormat: uint32(stream.Latest)}
 }
 
-// moveTo notes which node is read from, and returns how to subscribe to some keys there. r may be nil.
-func (r *reporter) moveTo(place int, keys stream.Prefixes) *v1.Subscriber {
+// moveTo notes which node is read from, and returns how to subscribe there. r may be nil.
+func (r *reporter) moveTo(place int) *v1.Subscriber {
 	if r == nil {
 		return nil
 	}
@@ -235,18 +235,10 @@ func (r *reporter) moveTo(place int, keys stream.Prefixes) *v1.Subscriber {
 		next := r.followed
 		r.tasks.Go(func() { r.follow(next) })
 	}
-	who := r.at(place)
-	if len(keys) == 0 {
-		who.Applies = r.keys
-	}
-	return who
+	return r.at(place)
 }
 
-func (r *reporter) Handed(block *stream.Signed) {
-	if block != nil && r.current.Load() == 0 {
-		r.known.Store(true)
-	}
-}
+func (r *reporter) Replaced() context.Context { return r.replaced }
 
 func (r *reporter) Applied(next progress.Position) {
 	r.next.Store(next)
@@ -264,8 +256,4 @@ func (r *reporter) Close() {
 	defer cancel()
 	r.closed = true
 	r.report(ctx, 0)
-	for place := range r.strayAt.Range {
-		r.tasks.Go(func() { r.report(ctx, place.(int)) })
-	}
-	r.tasks.Wait()
 }

@@ -116,12 +116,12 @@ func testANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
 	f.commit(1, 3)
 	f.app(atHome.Named("app"), tidewater.From(1)).readTo(6, 1)
 	guest.readTo(6, 1)
-	for _, r := range []*tidewater.Receiver{own, standIn} {
-		f.awaitProgress(r, "app", "to report", func(p *v1.Progress) bool { return p.GetNextIndex() == 6 && p.GetHolder() == "app" })
-	}
+	reports := func(p *v1.Progress) bool { return p.GetNextIndex() == 6 && p.GetHolder() == "app" }
+	f.awaitProgress(own, "app", "to report", reports)
+	f.await("the guest to report", func() bool { return slices.ContainsFunc(standIn.Status().GetProgress(), reports) })
 	_, _ = atHome.Close(), away.Close()
 	f.await("the application to be missed", func() bool { return own.Status().GetState() == "unattended" })
-	f.awaitProgress(standIn, "app", "to be forgotten", func(p *v1.Progress) bool { return p == nil })
+	f.await("the guest to be forgotten", func() bool { return len(standIn.Status().GetProgress()) == 0 })
 }
 
 func TestProgressOverJSONAndGRPC(t *testing.T) {

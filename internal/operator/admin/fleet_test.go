@@ -294,7 +294,7 @@ func TestARetirementHoldsAMomentAfterTheStop(t *testing.T) {
 func testARetirementHoldsAMomentAfterTheStop(t *testing.T) {
 	f := newFleetRig(t, 1)
 	depot, who := f.depot("depot", func(*v1.NodeStatus) {}), progress.Subscriber{Name: "billing", Instance: 1}
-	reader := depot.board.Open(who, progress.Position{Index: 1})
+	reader, _ := depot.board.Open(who, progress.Position{Index: 1})
 	f.await("billing")
 	reader.Close()
 	f.change(&v1.ChangeRosterRequest{Retire: []string{"depot/billing"}})
@@ -303,7 +303,7 @@ func testARetirementHoldsAMomentAfterTheStop(t *testing.T) {
 	if f.await("All is well."); generation() != 2 {
 		t.Errorf("the name's generation is %d", generation())
 	}
-	depot.board.Open(who, progress.Position{Index: 1})
+	_, _ = depot.board.Open(who, progress.Position{Index: 1})
 	eventually(t, "what runs again is expected again", func() bool { return generation() == 3 })
 }
 

@@ -4,9 +4,6 @@ package fleet
 
 import (
 	"context"
-	"maps"
-	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,17 +22,12 @@ const (
 	lookSeldom = stream.Promise / 20
 	// answerEvery is the least time between two frames of answers.
 	answerEvery = stream.Promise / 400
-	// rollCall is how long after a receiver's start the subscribers in other processes need to report again.
-	// Until then, the slowest of a name may be missing from the board.
-	rollCall = 3 * progress.ReportEvery
 )
 
 // answerer answers the questions of one connection.
 type answerer struct {
 	board *progress.Board
 	asked wake.Signal
-	// started is when the receiver did.
-	started time.Time
 
 	mu   sync.Mutex // guards open
 	open map[uint64]*question
@@ -43,23 +35,13 @@ type answerer struct {
 
 type question struct {
 	*v1.Question
-	askedAt time.Time
-	// told is the last answer, and toldAt is zero before the first.
-	told   answer
+	// told is the last answer, or nil. Nobody writes to it.
+	told   *v1.Standing
 	toldAt time.Time
-	// company went with that answer.
-	company progress.Company
 }
 
-type answer struct {
-	progress.Standing
-	// These are as in v1.Standing.
-	running uint32
-	unsure  bool
-}
-
-func newAnswerer(board *progress.Board, started time.Time) *answerer {
-	return &answerer{board: board, started: started, asked: wake.New(), open: map[uint64]*question{}}
+func newAnswerer(board *progress.Board) *answerer {
+	return &answerer{board: board, asked: wake.New(), open: map[uint64]*question{}}
 }
 
 func (a *answerer) take(poll *v1.Poll) {
@@ -69,7 +51,7 @@ func (a *answerer) take(poll *v1.Poll) {
 		delete(a.open, number)
 	}
 	for number, q := range poll.GetQuestions() {
-		a.open[number] = &question{Question: q, askedAt: time.Now()}
+		a.open[number] = &question{Question: q}
 		a.asked.Raise()
 	}
 }
@@ -101,54 +83,31 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 	}
 	news, wait := map[uint64]*v1.Standing{}, lookSeldom
 	for number, q := range a.open {
-		company, standing := a.board.Company(q.GetName())
-		s := answer{Standing: standing}
-		if q.GetIndex() == 0 {
-			s.running, s.unsure = a.board.Running(q.GetName(), q.askedAt)
-		}
-		if s.Early || (s.Holder != "" && time.Since(a.started) < rollCall) {
-			s.Epoch = 0 // so that it does not count yet
-		}
-		if s.Present && (!q.reachedBy(s) || s.Workers < s.Most || s.Vacant) {
+		s := a.board.Standing(q.GetName())
+		if s.GetPresent() && !q.reachedBy(s) {
 			wait = lookOften
 		}
-		if q.isNews(s) || q.isOther(company) {
-			q.told, q.company, q.toldAt = s, company, time.Now()
-			news[number] = &v1.Standing{
-				NextIndex: s.Index, Epoch: s.Epoch, Holder: s.Holder, Present: s.Present,
-				Workers: s.Workers, MostWorkers: s.Most, Anonymous: s.Anonymous, Crowded: s.Crowded,
-				Running: s.running, Unsure: s.unsure, Posts: company.Posts, Vacant: s.Vacant, Counted: company.Counted,
-			}
-			for _, g := range company.Guests {
-				news[number].Guests = append(news[number].Guests, &v1.Guest{Badge: g.Badge, NextIndex: g.Index, Epoch: g.Epoch, Prefixes: g.Prefixes})
-			}
-			for _, v := range company.Vacancies {
-				news[number].Vacancies = append(news[number].Vacancies, &v1.Vacancy{Prefix: v.Prefix, Workers: v.Workers, Candidates: v.Candidates})
-			}
+		if q.isNews(s) {
+			q.told, q.toldAt = s, time.Now()
+			news[number] = proto.CloneOf(s)
 		}
 	}
 	return news, time.After(wait)
 }
 
-func (q *question) reachedBy(s answer) bool { return s.Index > q.GetIndex() }
+func (q *question) reachedBy(s *v1.Standing) bool { return s.GetNextIndex() > q.GetIndex() }
 
 // isNews holds back mere progress towards the index, which only a straggler's description needs.
-func (q *question) isNews(s answer) bool {
-	moved := q.told
-	moved.Index = s.Index
-	if q.toldAt.IsZero() || s != moved || q.reachedBy(s) != q.reachedBy(q.told) {
+func (q *question) isNews(s *v1.Standing) bool {
+	if q.told == nil || q.reachedBy(s) != q.reachedBy(q.told) {
 		return true
 	}
-	return s != q.told && !q.reachedBy(s) && time.Since(q.toldAt) >= pollEvery
-}
-
-// isOther reports whether a company differs from the last in more than such progress.
-func (q *question) isOther(c progress.Company) bool {
-	alike := func(a, b progress.Guest) bool {
-		return a.Badge == b.Badge && a.Epoch == b.Epoch && slices.Equal(a.Prefixes, b.Prefixes) && (a.Index > q.GetIndex()) == (b.Index > q.GetIndex())
+	moved := proto.CloneOf(q.told)
+	moved.NextIndex = s.GetNextIndex()
+	if !proto.Equal(s, moved) {
+		return true
 	}
-	return !maps.Equal(c.Posts, q.company.Posts) || !slices.Equal(c.Counted, q.company.Counted) || !slices.EqualFunc(c.Guests, q.company.Guests, alike) ||
-		!reflect.DeepEqual(c.Vacancies, q.company.Vacancies)
+	return s.GetNextIndex() != q.told.GetNextIndex() && !q.reachedBy(s) && time.Since(q.toldAt) >= pollEvery
 }
 
 // sendAnswers uses as many frames as they need. A failure ends the connection.

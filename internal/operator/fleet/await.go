@@ -3,13 +3,10 @@ package fleet
 // The core that is called asks every core, which asks each of its receivers once. A receiver answers at once, and again
 // when its subscription has applied the index. So nothing is sent while all wait, or while nobody does.
 //
-// A yes is true, since it rests on three things and no clock. Who is expected comes from the roster, after a read
-// index, so no core that was away can forget a depot. Each of those has answered during this call, so silence is a no.
-// And each answer is a position, which counts only if the cluster's history has it.
-//
-// A subscription that has just begun is not in the roster yet. It counts if its receiver tells of it in time.
-// Where a failed core may have lost that word, the receiver counts until it has answered. Where a restore
-// may have, it counts until somebody has vouched for its names.
+// A yes is true, since it rests on three things and no clock. Which depots count, and which workers they have, comes
+// from the roster after a read index, so no core that was away can forget one. Each of those depots has answered during
+// this call, for exactly those workers, so silence is a no. And each answer is a position, which counts only if the
+// cluster's history has it. See verdict.go.
 
 import (
 	"cmp"
@@ -59,7 +56,7 @@ func (v *View) Await(
 ) (*connect.Response[v1.AwaitResponse], error) {
 	a := current.Arrival{
 		Index: r.Msg.GetIndex(), Epoch: r.Msg.GetEpoch(), Name: r.Msg.GetName(), Zone: r.Msg.GetZone(),
-		Timeout: time.Duration(r.Msg.GetTimeoutMs()) * time.Millisecond,
+		Declared: r.Msg.GetDeclared(), Timeout: time.Duration(r.Msg.GetTimeoutMs()) * time.Millisecond,
 	}
 	if err := a.Check(); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -101,7 +98,7 @@ func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 			return nil, current.ErrRosterIncomplete
 		}
 		if wait <= 0 && answer.GetApplied() {
-			return answer, v.confirm(ctx, t, committed)
+			return answer, v.confirm(ctx, t.Index, committed)
 		}
 		if wait <= 0 {
 			return answer, nil
@@ -139,24 +136,21 @@ func (v *View) readIndex(ctx context.Context) (uint64, error) {
 	return at.Index, err
 }
 
-// confirm comes before a yes. The command must exist, and whoever was counted must be expected from now on.
-func (v *View) confirm(ctx context.Context, t *tally, committed uint64) (err error) {
-	if committed < t.Index {
+// confirm comes before a yes. The command must exist.
+func (v *View) confirm(ctx context.Context, index, committed uint64) (err error) {
+	if committed < index {
 		committed, err = v.readIndex(ctx)
 	}
-	if committed < t.Index {
-		return cmp.Or(err, fmt.Errorf("the applications say that they have applied %d, but the log ends at %d", t.Index, committed))
+	if committed < index {
+		return cmp.Or(err, fmt.Errorf("the applications say that they have applied %d, but the log ends at %d", index, committed))
 	}
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
-	defer cancel()
-	names, details := t.unrecorded(v.roster())
-	return v.enrol(ctx, names, details)
+	return nil
 }
 
 // startTally asks all cores, until stop is called.
 func (v *View) startTally(ctx context.Context, a current.Arrival) (t *tally, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	request := &v1.StandingsRequest{Index: a.Index, Name: a.Name} // in all zones, for their guests
+	request := &v1.StandingsRequest{Index: a.Index, Name: a.Name, Zone: a.Zone}
 	t = newTally(a)
 	var asking sync.WaitGroup
 	own := t.addCore(v.name)

@@ -1,6 +1,6 @@
 package fleet
 
-// The roster also has each receiver's zone and each subscription's holder, so that await knows them of a depot that is down.
+// The roster also has each receiver's zone and each worker's holder, so that await knows them of a depot that is down.
 
 import (
 	"maps"
@@ -34,7 +34,8 @@ func (v *View) missingDetails(roster facts.Roster, enrolling generations) detail
 				continue
 			}
 			key := keyOf(receiver, p.GetName())
-			if enrolling[key].Expected() || (src.live && roster.Of(key).Expected() && !isOutdated(src.last, p.GetName(), roster.Of(key))) {
+			g := max(enrolling[key], roster.Of(key))
+			if g.Expected() && (src.live || enrolling[key] != 0) && !isOutdated(src.last, p.GetName(), g) {
 				missing[key] = identity.FoldName(p.GetHolder())
 			}
 		}

@@ -21,6 +21,8 @@ import (
 
 const (
 	pollEvery = stream.Promise
+	// promptEvery is the least time between two polls, and between two rounds of changes to the roster.
+	promptEvery = pollEvery / 16
 	// patience is the silence after which either end gives a connection up.
 	patience = 4 * pollEvery
 	// maxFrameBytes bounds a report, and any poll.

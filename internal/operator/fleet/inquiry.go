@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 )
@@ -22,8 +21,6 @@ type inquiry struct {
 	// untold has each receiver's latest word, and under nil the core's own, until it is passed on.
 	untold map[*source]*v1.Standing
 	news   wake.Signal
-	// crews is the view's.
-	crews map[string]facts.Crew
 }
 
 // Standings implements its service.
@@ -64,8 +61,10 @@ func (v *View) openInquiry(request *v1.StandingsRequest) *inquiry {
 	defer v.mu.Unlock()
 	v.lastInquiry++
 	q := &inquiry{StandingsRequest: request, number: v.lastInquiry, untold: map[*source]*v1.Standing{}, news: wake.New()}
-	q.crews = v.crews
 	v.inquiries[q.number] = q
+	if v.resting {
+		v.news.Raise() // The answer may depend on the next round.
+	}
 	for src := range v.eachSource {
 		q.ask(src)
 	}
@@ -88,13 +87,9 @@ func (v *View) takeAnswers(src *source, answers map[uint64]*v1.Standing) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for number, s := range answers {
-		if q := v.inquiries[number]; q != nil && src.live && validHolder(s.GetHolder()) {
-			q.note(src, &v1.Standing{
-				Answered: true, NextIndex: s.GetNextIndex(), Epoch: s.GetEpoch(), Holder: s.GetHolder(), Present: s.GetPresent(),
-				Workers: s.GetWorkers(), MostWorkers: s.GetMostWorkers(), Anonymous: s.GetAnonymous(), Crowded: s.GetCrowded(),
-				Running: s.GetRunning(), Unsure: s.GetUnsure(),
-				Posts: s.GetPosts(), Vacant: s.GetVacant(), Counted: s.GetCounted(), Guests: s.GetGuests(), Vacancies: s.GetVacancies(),
-			})
+		if q := v.inquiries[number]; q != nil && src.live && s != nil {
+			s.Answered = true
+			q.note(src, s)
 		}
 	}
 }
@@ -122,13 +117,7 @@ func (q *inquiry) note(src *source, s *v1.Standing) {
 	}
 	status := src.last.GetStatus()
 	s.Receiver, s.Process, s.Zone = identity.FoldName(status.GetName()), src.last.GetProcess(), status.GetZone()
-	key := keyOf(s.GetReceiver(), q.GetName())
-	s.Lost, s.Unrecorded = !src.live, src.unrecorded[key] != 0
-	s.MostWorkers = max(s.GetMostWorkers(), q.crews[key].Workers)
-	if posts := facts.Posts(s.GetPosts()); posts.Lacks(q.crews[key].Posts) {
-		s.Posts, s.Vacant, s.Vacancies = posts.Join(q.crews[key].Posts), true, nil
-	}
-	s.Visited = slices.Contains(src.last.GetVisited(), q.GetName())
+	s.Lost, s.Unrecorded = !src.live, src.unrecorded[keyOf(s.GetReceiver(), q.GetName())] != 0
 	q.untold[src] = s
 	q.news.Raise()
 }

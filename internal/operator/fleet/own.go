@@ -25,7 +25,7 @@ const coreMark = "@"
 
 // unmarked returns a member with its subscriptions under their own names.
 func unmarked(m facts.Member) facts.Member {
-	m.Subscriptions, m.Holders, m.Workers, m.Posts = unmark(m.Subscriptions), unmark(m.Holders), unmark(m.Workers), unmark(m.Posts)
+	m.Subscriptions, m.Holders, m.Workers = unmark(m.Subscriptions), unmark(m.Holders), unmark(m.Workers)
 	return m
 }
 
@@ -67,7 +67,7 @@ func (v *View) answerOwn(ctx context.Context, q *inquiry) {
 		q.untold[nil] = s
 		q.news.Raise()
 	}
-	a := newAnswerer(v.config.Progress, v.started)
+	a := newAnswerer(v.config.Progress)
 	a.take(&v1.Poll{Questions: q.questions()})
 	first, _ := a.look()
 	tell(first)
@@ -76,16 +76,17 @@ func (v *View) answerOwn(ctx context.Context, q *inquiry) {
 
 // recordOwn keeps the roster and the core's board in line, until ctx ends.
 func (v *View) recordOwn(ctx context.Context) {
-	board, forgotten := v.config.Progress, generations{}
+	board := v.config.Progress
 	for current := false; ctx.Err() == nil; {
 		if !current && len(board.Rolls())+len(v.roster()[corePrefix+v.name].Subscriptions) > 0 {
 			_, err := v.readIndex(ctx) // the facts of a core that has just started may be old
 			current = err == nil
 		}
 		if current {
-			v.followRoster(forgotten)
+			v.followRoster()
 			board.SetUninformed(false)
-			_ = v.enrolOwn(ctx, forgotten) // the next round finds what did not get through
+			_ = v.enrolOwn(ctx) // the next round finds what did not get through
+			v.followRoster()
 		}
 		rest, cancel := context.WithTimeout(ctx, pollEvery/4)
 		select {
@@ -97,45 +98,42 @@ func (v *View) recordOwn(ctx context.Context) {
 	}
 }
 
-// followRoster tells the board what the roster has. forgotten has the retirements that it has been told of.
-func (v *View) followRoster(forgotten generations) {
+// followRoster tells the board what the roster has.
+func (v *View) followRoster() {
 	board, m := v.config.Progress, unmarked(v.roster()[corePrefix+v.name])
-	maps.DeleteFunc(forgotten, func(name string, g facts.Generation) bool { return m.Subscriptions[name] != g })
-	for name, g := range m.Subscriptions {
-		switch {
-		case g.Expected():
-			board.Recall(name, progress.Roll{Generation: uint64(g), Most: m.Workers[name], Posts: m.Posts[name]})
-		case forgotten[name] != g:
-			forgotten[name] = g
-			if !board.IsNew(name) {
-				board.Forget(name)
-			}
+	for worker, roll := range board.Rolls() {
+		if m.Subscriptions[worker].Retired() && !roll.IsNew() {
+			board.Forget(worker)
 		}
 	}
-	for name, holder := range m.Holders {
-		board.Assign(name, holder)
+	for worker, g := range m.Subscriptions {
+		if holder, held := m.Holders[worker]; g.Expected() {
+			board.Recall(worker, progress.Roll{Generation: uint64(g), Processes: m.Workers[worker], Holder: holder, Held: held})
+		}
 	}
 }
 
 // enrolOwn has the cores agree on what the roster lacks of the board.
-func (v *View) enrolOwn(ctx context.Context, forgotten generations) error {
-	state, _ := v.config.Facts()
-	roster, self := state.Roster, corePrefix+v.name
-	names, about, c := generations{}, details{}, census{crews: map[string]facts.Crew{}}
-	for name, roll := range v.config.Progress.Rolls() {
-		key := keyOf(self, name)
-		g := max(facts.Generation(roll.Generation), forgotten[name]|1)
-		crew := recordable(state, facts.Crew{Generation: g, Workers: roll.Most, Posts: roll.Posts})
-		if roster.IsNews(key, crew.Generation) {
-			names[key] = crew.Generation
+func (v *View) enrolOwn(ctx context.Context) error {
+	roster, self := v.roster(), corePrefix+v.name
+	names, about, shared := generations{}, details{}, map[string]facts.Crew{}
+	for worker, roll := range v.config.Progress.Rolls() {
+		key, g := keyOf(self, worker), facts.Generation(roll.Generation)
+		if roll.IsNew() {
+			g = roster.Of(key) | 1
 		}
-		if (names[key] != 0 || roster.Of(key) != 0) && isLacking(roster, key, crew) {
-			c.crews[key] = crew
+		if g < roster.Of(key) {
+			continue
 		}
-		if _, held := roster[self].Holders[coreMark+name]; !held && roster.Of(key) == crew.Generation {
-			if holder := v.config.Progress.Standing(name).Holder; holder != "" {
-				about[key] = holder
-			}
+		declare(roster, names, self, worker)
+		if g > roster.Of(key) && names[key] == 0 { // there is no room
+			continue
+		}
+		if _, held := roster[self].Holders[coreMark+worker]; roll.Held && !held {
+			about[key] = roll.Holder
+		}
+		if roll.Shared() && roster[self].Workers[coreMark+worker] < 2 {
+			shared[key] = facts.Crew{Generation: g, Workers: roll.Processes}
 		}
 		if zone := roster[self].Zone; zone == nil || *zone != v.node.Zone() {
 			about[self] = v.node.Zone()
@@ -144,5 +142,5 @@ func (v *View) enrolOwn(ctx context.Context, forgotten generations) error {
 	if err := v.enrol(ctx, names, about); err != nil {
 		return err
 	}
-	return v.recordCensus(ctx, c)
+	return v.recordShared(ctx, shared)
 }

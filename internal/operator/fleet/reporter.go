@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +34,6 @@ type Reporter struct {
 	learn func(cores []string)
 	// polledBy is the address at which a core last answered.
 	polledBy atomic.Pointer[string]
-	// deposit is the last that a core has made, or nil. Only run uses it.
-	deposit *v1.Deposit
 	// Current asks the cores for read indexes.
 	Current *current.Client
 
@@ -122,13 +121,12 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	}
 	defer l.close()
 	defer context.AfterFunc(ctx, l.Close)()
-	answers := newAnswerer(r.board, r.started)
+	answers := newAnswerer(r.board)
 	answering, stop := context.WithCancel(ctx)
 	defer stop()
 	r.running.Go(func() { answers.run(answering, l.sendAnswers) })
 	r.running.Go(func() { r.announce(answering, l) })
 	var report *v1.Sighting
-	handBack := r.deposit
 	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
 		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
 			if r.cores.Store(&cores); poll.GetCoresListed() && l.Peer().Role == identity.Core {
@@ -143,33 +141,31 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 		if len(poll.GetQuestions()) > 0 {
 			continue
 		}
-		for name, roll := range poll.GetRolls() {
-			r.board.Recall(name, progress.Roll{Generation: roll.GetGeneration(), Most: roll.GetWorkers(), Posts: roll.GetPosts()})
-		}
-		for name, holder := range poll.GetHolders() {
-			r.board.Assign(name, holder)
-		}
-		for _, name := range poll.GetExpect() {
-			r.board.Expect(name)
-		}
-		for _, name := range poll.GetForget() {
-			r.board.Forget(name)
-		}
-		if poll.GetComplete() {
-			r.board.SetComplete()
-		}
-		if deposit := poll.GetDeposit(); deposit != nil {
-			r.deposit, handBack = deposit, nil
-		}
+		r.follow(poll)
 		r.vigil.arrived(report.GetSpells()) // a core polls again only once it has the last report
 		report = r.report()
-		report.Deposit = handBack
 		_ = l.send(report) // a failure ends the next receive
 	}
 	return polled
 }
 
-// announce tells of each new name or worker at once, since the receiver may be down before its next report.
+// follow tells the board what a poll has of the roster.
+func (r *Reporter) follow(poll *v1.Poll) {
+	for _, worker := range poll.GetForget() {
+		r.board.Forget(worker)
+	}
+	for worker, roll := range poll.GetRolls() {
+		r.board.Recall(worker, progress.Roll{Generation: roll.GetGeneration(), Processes: roll.GetProcesses()})
+	}
+	for worker, holder := range poll.GetHolders() {
+		r.board.Recall(worker, progress.Roll{Holder: holder, Held: true})
+	}
+	if poll.GetComplete() {
+		r.board.SetComplete()
+	}
+}
+
+// announce asks for a poll whenever there is news of a worker, since await says no until the roster has that.
 func (r *Reporter) announce(ctx context.Context, l line) {
 	for {
 		select {
@@ -177,31 +173,30 @@ func (r *Reporter) announce(ctx context.Context, l line) {
 			return
 		case <-r.board.Claimed():
 		}
-		if frame := (&v1.Sighting{Names: r.board.Names()}); len(frame.GetNames()) > 0 {
-			r.addRolls(frame)
-			_ = l.send(frame) // a failure ends the connection
+		var names []string
+		for worker, roll := range r.board.Rolls() {
+			if name, _, _ := strings.Cut(worker, "/"); roll.Held && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+		if len(names) > 0 {
+			_ = l.send(&v1.Sighting{Names: names}) // a failure ends the connection
 			_ = wake.After(ctx, answerEvery)
 		}
 	}
 }
 
 func (r *Reporter) addRolls(to *v1.Sighting) {
-	to.Crews, to.Generations = map[string]uint32{}, map[string]uint64{}
-	to.Posts = map[string]*v1.Roll{}
-	room := postsPerFrameBytes
-	for name, roll := range r.board.Rolls() { // in a random order, so each has its turn
-		if room > 0 {
-			to.Posts[name] = &v1.Roll{Posts: roll.Posts}
-			room -= len(name) + roll.Posts.Bytes()
+	to.Processes, to.Generations = map[string]uint32{}, map[string]uint64{}
+	for worker, roll := range r.board.Rolls() {
+		if roll.Shared() {
+			to.Processes[worker] = roll.Processes
 		}
-		if roll.Most > 1 {
-			to.Crews[name] = roll.Most
-		}
-		if r.board.IsNew(name) {
-			to.NewNames = append(to.NewNames, name)
+		if roll.IsNew() {
+			to.NewWorkers = append(to.NewWorkers, worker)
 		}
 		if roll.Generation != 0 {
-			to.Generations[name] = roll.Generation
+			to.Generations[worker] = roll.Generation
 		}
 	}
 }
@@ -210,9 +205,9 @@ func (r *Reporter) addRolls(to *v1.Sighting) {
 func (r *Reporter) report() *v1.Sighting {
 	s := r.node.Status()
 	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
-	report.Spells = r.vigil.report()
-	report.Complete, report.Visited = r.board.Complete(), r.board.Visited()
+	report.Complete = r.board.Complete()
 	r.addRolls(report)
+	report.Spells = r.vigil.report()
 	report.Room = r.room.add(time.Since(r.started), s)
 	var feeders []*v1.Neighbor
 	for _, n := range s.GetNeighbors() {

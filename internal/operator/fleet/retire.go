@@ -1,7 +1,7 @@
 package fleet
 
-// A name that runs never leaves the roster. So a core asks before it retires one. If workers still run, the name
-// moves to its next expected generation instead, which clears its holder and its count in one change.
+// A depot at which a name runs never stops counting. So a core asks before it retires one. If a worker
+// still runs, the name moves to its next expected generation instead, which only clears its record.
 
 import (
 	"context"
@@ -17,53 +17,59 @@ import (
 	"tidewater.example/tidewater/internal/operator/progress"
 )
 
-// askFor is how long a retirement waits for signs of life. It outlasts a worker's longest pause between two calls.
-const askFor = progress.MissedAfter + pollEvery/2
+// askFor is how long a retirement waits for workers to fall silent. It outlasts the longest pause between two calls.
+const askFor = progress.MissedAfter + pollEvery/4
 
-// spareRunning changes retirements of what runs into new generations, and returns how many workers those begin with.
-func (v *View) spareRunning(ctx context.Context, names generations) (census, error) {
-	depots := map[string][]string{}
-	for key, g := range names {
-		if depot, name, isSubscription := strings.Cut(key, "/"); isSubscription && g.Retired() {
+// spareRunning changes the retirements of names that run into new generations.
+func (v *View) spareRunning(ctx context.Context, changes generations) error {
+	depots, roster := map[string][]string{}, v.roster()
+	for key, g := range changes {
+		depot, name, _ := strings.Cut(key, "/")
+		isName := strings.Count(key, "/") == 1
+		if isName && g.Retired() && roster.Of(key).Expected() {
+			name = strings.TrimPrefix(name, coreMark)
 			depots[name] = append(depots[name], depot)
 		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	spared := census{crews: map[string]facts.Crew{}}
-	for some := range slices.Chunk(slices.Collect(maps.Keys(depots)), maxAwaits) {
-		var tallies []*tally
-		var stops []func()
-		for _, name := range some {
-			t, stop := v.startTally(ctx, current.Arrival{Name: name})
-			tallies, stops = append(tallies, t), append(stops, stop)
-		}
-		began := time.Now()
-		for i, t := range tallies {
-			running, err := v.askWhoRuns(ctx, t, depots[t.Name], began)
-			if err != nil {
-				return census{}, err
-			}
-			for depot, workers := range running {
-				key := keyOf(depot, t.Name)
-				names[key]++
-				spared.crews[key] = facts.Crew{Generation: names[key], Workers: min(workers, progress.MaxWorkers)}
-				if names[depot].Retired() {
-					delete(names, depot)
-				}
-			}
-			stops[i]()
+	for names := range slices.Chunk(slices.Collect(maps.Keys(depots)), maxAwaits) {
+		if err := v.spareSome(ctx, changes, names, depots); err != nil {
+			return err
 		}
 	}
-	return spared, nil
+	return nil
 }
 
-// askWhoRuns returns the number of workers at each of some depots that has any.
-func (v *View) askWhoRuns(ctx context.Context, t *tally, depots []string, began time.Time) (map[string]uint32, error) {
+// spareSome asks about some names at once.
+func (v *View) spareSome(ctx context.Context, changes generations, names []string, depots map[string][]string) error {
+	var tallies []*tally
+	for _, name := range names {
+		t, stop := v.startTally(ctx, current.Arrival{Name: name})
+		defer stop()
+		tallies = append(tallies, t)
+	}
+	began := time.Now()
+	for _, t := range tallies {
+		running, err := v.askWhoRuns(ctx, t, depots[t.Name], began)
+		if err != nil {
+			return err
+		}
+		for _, depot := range running {
+			changes[keyOf(depot, t.Name)]++
+			if changes[depot].Retired() {
+				delete(changes, depot)
+			}
+		}
+	}
+	return nil
+}
+
+// askWhoRuns returns those of some depots at which a worker runs.
+func (v *View) askWhoRuns(ctx context.Context, t *tally, depots []string, began time.Time) ([]string, error) {
 	for {
-		running, unheard, sure := t.running(v.roster(), depots, time.Since(began) >= graceForNo)
+		running, unheard, heardCores := t.running(v.roster(), depots)
+		stopped := len(running) == 0 && (heardCores || time.Since(began) >= graceForNo)
 		switch over := time.Since(began) >= askFor; {
-		case unheard == "" && (sure || over):
+		case unheard == "" && (stopped || over):
 			return running, nil
 		case over:
 			return nil, fmt.Errorf("%s has not answered, and is not yet known to be down; nothing was changed", unheard)
@@ -74,27 +80,20 @@ func (v *View) askWhoRuns(ctx context.Context, t *tally, depots []string, began 
 	}
 }
 
-// running is not sure while a worker may yet show life. unheard is a depot that should have answered, or "".
-func (t *tally) running(roster facts.Roster, depots []string, hadTime bool) (running map[string]uint32, unheard string, sure bool) {
+// running also returns a depot that should have answered, or "".
+func (t *tally) running(roster facts.Roster, depots []string) (running []string, unheard string, heardCores bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	running, sure = map[string]uint32{}, hadTime || t.heardAllCores()
 	for _, name := range depots {
 		d := t.depots[name]
 		if !d.hasAnswered() && t.seemsUp(roster, name) {
 			unheard = strings.TrimPrefix(name, corePrefix)
 		}
-		if d == nil {
-			continue
-		}
-		for _, w := range d.processes {
-			sure = sure && w.GetAnswered() && !w.GetUnsure()
-		}
-		if d.running > 0 {
-			running[name] = d.running
+		if d.runs() {
+			running = append(running, name)
 		}
 	}
-	return running, unheard, sure
+	return running, unheard, t.heardAllCores()
 }
 
 // seemsUp reports whether the roster has a depot at a core that is not missing. It needs the mutex.

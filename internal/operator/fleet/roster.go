@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/agreement/facts"
@@ -21,7 +22,7 @@ const namesPerMotion = 384
 // enrolBytes leave room in a motion for one more name, with its detail.
 const enrolBytes = facts.MaxMotionBytes - 2<<10
 
-// generations has receivers, and subscriptions as RECEIVER/NAME, in the way of facts.Enrol.
+// generations has receivers, and workers as RECEIVER/NAME or RECEIVER/NAME/ID, in the way of facts.Enrol.
 type generations = map[string]facts.Generation
 
 func keyOf(receiver, subscription string) string {
@@ -32,7 +33,7 @@ func keyOf(receiver, subscription string) string {
 }
 
 func validEntry(receiver, subscription string) bool {
-	return identity.CheckName(receiver) == nil && (subscription == "" || progress.CheckName(subscription) == nil)
+	return identity.CheckName(receiver) == nil && (subscription == "" || progress.CheckWorker(subscription) == nil)
 }
 
 func entryOf(key string, g facts.Generation) *v1.RosterEntry {
@@ -59,53 +60,6 @@ func (v *View) countRestores() uint64 {
 		return 0
 	}
 	return v.config.Restores()
-}
-
-// note takes what a report shows to be running, and returns the poll that brings the
-// receiver's own list of subscriptions in line. A retirement yields only to a report that
-// answers a later poll, since an earlier one may tell of the time before, to a receiver that
-// recalls more than a restored roster does, or to workers that it cannot have been about. It needs the mutex.
-func (v *View) note(roster facts.Roster, src *source, recallsMore bool) *v1.Poll {
-	s := src.last.GetStatus()
-	receiver, poll, listed, told := s.GetName(), &v1.Poll{}, map[string]bool{}, generations{}
-	runs := func(subscription string, alive bool) (retired bool) {
-		key := keyOf(receiver, subscription)
-		g := roster.Of(key)
-		if g.Retired() && !recallsMore && !slices.Contains(src.last.GetNewNames(), subscription) && (!alive || src.told[key] != g) {
-			told[key] = g
-			return true
-		}
-		if roster.IsNews(key, g|1) && validEntry(receiver, subscription) && len(src.unrecorded) <= facts.MaxSubscriptions {
-			src.unrecorded[key] = g | 1
-		}
-		return false
-	}
-	runs("", true)
-	for _, p := range s.GetProgress() {
-		if name := p.GetName(); name != "" && !p.GetGuest() {
-			if listed[name] = true; runs(name, p.GetSubscribers() > 0) {
-				poll.Forget = append(poll.Forget, name)
-			}
-		}
-	}
-	for name, g := range roster[identity.FoldName(receiver)].Subscriptions {
-		if g.Expected() && !listed[name] {
-			poll.Expect = append(poll.Expect, name)
-		}
-		if g.Retired() && !listed[name] { // so any later use is a new one
-			told[keyOf(receiver, name)] = g
-		}
-	}
-	poll.Holders = holdersToTell(roster[identity.FoldName(receiver)], s)
-	for key, g := range src.told { // a name that is used again later needs no new word
-		if roster.Of(key) == g {
-			told[key] = g
-		}
-	}
-	if src.told = told; len(src.unrecorded) > 0 {
-		v.news.Raise()
-	}
-	return poll
 }
 
 // unrecorded returns the names that the roster should have, and lacks. It needs the mutex.
@@ -151,39 +105,63 @@ func (v *View) enrol(ctx context.Context, names generations, about details) erro
 	return nil
 }
 
-// record keeps the roster true until ctx ends. It proposes only changes, and rests between
-// two rounds, so that neither a crowd nor a receiver that keeps crashing floods the log.
+// record keeps the roster true until ctx ends. It proposes only changes, and rests between two rounds, so that neither
+// a crowd nor a receiver that keeps crashing floods the log. A new worker cuts the rest short while somebody awaits.
 func (v *View) record(ctx context.Context) {
+	var restUntil time.Time
 	for current := false; ctx.Err() == nil; {
 		roster, restores := v.roster(), v.countRestores()
 		v.mu.Lock()
-		v.restores = restores
+		v.restores, v.resting = restores, time.Now().Before(restUntil)
 		names, attendance := v.unrecorded(roster), v.attendance(roster)
-		missing, census := v.missingDetails(roster, names), v.takeCensus(roster, names)
+		missing, shared, complete := v.missingDetails(roster, names), v.unrecordedSharing(roster, names), v.complete(roster)
+		awaited := len(v.inquiries) > 0 && (hasWorker(names) || hasWorker(missing))
 		v.mu.Unlock()
+		if rest := time.Until(restUntil); rest > 0 && !awaited {
+			v.awaitNews(ctx, rest)
+			_ = wake.After(ctx, min(time.Until(restUntil), promptEvery))
+			continue
+		}
 		settled := v.settleArrivals(ctx) == nil
 		switch {
 		case !settled:
 			_ = wake.After(ctx, pollEvery/16)
-		case len(names)+len(missing) == 0 && attendance == nil && census.isEmpty():
+		case len(names)+len(missing)+len(shared)+len(complete) == 0 && attendance == nil:
 			v.dropFormerFile(ctx)
-			idle, cancel := context.WithTimeout(ctx, pollEvery)
-			select {
-			case <-v.news:
-			case <-idle.Done():
-			}
-			cancel()
+			v.awaitNews(ctx, pollEvery)
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
 			err := v.enrol(ctx, names, missing) // Await takes it that a receiver which came has its zone on record.
 			if err == nil {
-				err = v.recordCensus(ctx, census)
+				err = v.recordShared(ctx, shared)
+			}
+			if err == nil {
+				err = v.vouch(ctx, complete)
 			}
 			if err == nil && attendance != nil && v.config.Decide(ctx, *attendance) == nil {
 				v.noteClaims(attendance.Came)
 			}
-			_ = wake.After(ctx, pollEvery)
+			restUntil = time.Now().Add(pollEvery)
+			_ = wake.After(ctx, promptEvery)
 		}
 	}
+}
+
+func (v *View) awaitNews(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	select {
+	case <-v.news:
+	case <-ctx.Done():
+	}
+}
+
+func hasWorker[V any](byKey map[string]V) bool {
+	for key := range byKey {
+		if strings.Contains(key, "/") {
+			return true
+		}
+	}
+	return false
 }

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -16,7 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
 
@@ -74,9 +72,12 @@ func (v *View) entries(roster facts.Roster) (list []*v1.RosterEntry) {
 		if m.Generation > 0 {
 			all[receiver] = max(all[receiver], m.Generation)
 		}
-		for subscription, g := range m.Subscriptions {
-			key := keyOf(receiver, subscription)
-			all[key] = max(all[key], g)
+		declared := m.Declared()
+		for worker, g := range m.Subscriptions {
+			key := keyOf(receiver, worker)
+			if !g.Expected() || slices.Contains(declared, worker) {
+				all[key] = max(all[key], g)
+			}
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(all)) {
@@ -102,12 +103,9 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%w; nothing was changed", err))
 	}
-	spared, err := v.spareRunning(ctx, names)
+	err = v.spareRunning(ctx, names)
 	if err == nil {
 		err = v.enrol(ctx, names, nil)
-	}
-	if err == nil {
-		err = v.recordCensus(ctx, spared)
 	}
 	if err == nil {
 		err = v.takeOperatorsWord(ctx, r.Msg)
@@ -115,7 +113,7 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	for _, name := range r.Msg.GetExpect() {
+	for _, name := range slices.Concat(r.Msg.GetExpect(), r.Msg.GetRetire()) {
 		receiver, subscription, hasSlash := strings.Cut(name, "/")
 		if key, roster := keyOf(receiver, subscription), v.roster(); hasSlash && roster.Of(key)+roster.Of(keyOf(corePrefix+receiver, subscription)) == 0 { // another name took the last place meanwhile
 			return nil, connect.NewError(connect.CodeResourceExhausted, tooManyNames(receiver))
@@ -146,96 +144,4 @@ func (v *View) takeOperatorsWord(ctx context.Context, r *v1.ChangeRosterRequest)
 		}
 	}
 	return v.vouch(ctx, receivers)
-}
-
-// changes returns the generations that a request comes to, or the first slip in a name.
-func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
-	roster := v.roster()
-	v.mu.Lock()
-	names := v.unrecorded(roster) // which may be retired too
-	v.mu.Unlock()
-	now := func(key string) facts.Generation { return max(roster.Of(key), names[key]) }
-	for _, name := range r.GetExpect() {
-		receiver, subscription, hasSlash := strings.Cut(name, "/")
-		keys := []string{keyOf(receiver, ""), keyOf(receiver, subscription)}
-		err := v.node.Credentials().CheckHolder(receiver, identity.Receiver)
-		switch {
-		case v.isCore(receiver) && hasSlash:
-			keys, err = []string{keyOf(corePrefix+receiver, subscription)}, nil
-		case v.isCore(receiver) && v.countRestores() > 0: // it only vouches
-			continue
-		}
-		if hasSlash {
-			err = cmp.Or(err, progress.CheckName(subscription))
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, key := range keys {
-			if !now(key).Expected() {
-				names[key] = now(key) + 1
-			}
-		}
-	}
-	retire := func(key string) {
-		if now(key).Expected() {
-			names[key] = now(key) + 1
-		}
-	}
-	receivers := map[string]bool{}
-	for _, name := range r.GetRetire() {
-		host, subscription, hasSlash := strings.Cut(name, "/")
-		key := keyOf(host, subscription)
-		if atCore := keyOf(corePrefix+host, subscription); hasSlash && now(atCore) != 0 {
-			key = atCore
-		}
-		switch {
-		case hasSlash && subscription == "":
-			return nil, fmt.Errorf("%.130q lacks the name of a subscription", name)
-		case now(key) == 0 && hasSlash && slices.Contains(v.cores.Load().Names, host): // a core of v0.4.0 keeps them to itself
-		case now(key) == 0:
-			return nil, fmt.Errorf("%.130q is not in the roster", name)
-		default:
-			receivers[key] = !hasSlash
-			retire(key)
-			for subscription := range roster[key].Subscriptions {
-				retire(keyOf(key, subscription))
-			}
-		}
-	}
-	for key := range names {
-		if receiver, _, _ := strings.Cut(key, "/"); receivers[receiver] {
-			retire(key)
-		}
-	}
-	return names, checkRoom(roster, names, r.GetExpect())
-}
-
-// checkRoom refuses to expect subscriptions that the roster would drop.
-func checkRoom(roster facts.Roster, names generations, expect []string) error {
-	added := map[string]map[string]bool{}
-	for _, name := range expect {
-		receiver, subscription, isSubscription := strings.Cut(name, "/")
-		if receiver = identity.FoldName(receiver); isSubscription {
-			if added[receiver] == nil {
-				added[receiver] = map[string]bool{}
-			}
-			added[receiver][subscription] = true
-		}
-	}
-	for receiver, all := range added {
-		for subscription, g := range roster[receiver].Subscriptions {
-			if max(g, names[keyOf(receiver, subscription)]).Expected() {
-				all[subscription] = true
-			}
-		}
-		if len(all) > facts.MaxSubscriptions {
-			return tooManyNames(receiver)
-		}
-	}
-	return nil
-}
-
-func tooManyNames(receiver string) error {
-	return fmt.Errorf("%s would have over %d subscriptions: retire those that have gone", receiver, facts.MaxSubscriptions)
 }

@@ -26,10 +26,12 @@ const (
 	causeHung    = "hung"
 	causeSilent  = string(health.Silent)
 	causeWaiting = string(health.Waiting)
+	// causeUnattended is that of a worker which has not come since its receiver's start.
+	causeUnattended = string(health.Unattended)
 )
 
 // reportable has the causes that a receiver may give.
-var reportable = []string{causeHung, causeWaiting, health.Line, health.Application, health.History}
+var reportable = []string{causeHung, causeWaiting, causeUnattended, health.Line, health.Application, health.History}
 
 func millis(seconds float64) int64 { return int64(1000 * seconds) }
 
@@ -50,6 +52,10 @@ func spellOf(s *v1.NodeStatus, beforeMs, nowMs int64) *v1.Spell {
 	for _, p := range s.GetProgress() {
 		if p.GetLagSeconds() == lag {
 			cause = cmp.Or(p.GetCause(), cause)
+		}
+		if p.GetLagSeconds() == lag && p.GetNextIndex() == 0 {
+			cause = causeUnattended
+			break
 		}
 	}
 	if cause == health.Line && s.GetWaitingFor() != "" {
@@ -76,11 +82,23 @@ func causeOf(a, b *v1.Spell) string {
 	return a.GetCause()
 }
 
+// carriedLag returns the lag at the end of a spell that goes on from an earlier one, or 0. A receiver that is silent tells
+// no lag, and one that has restarted can tell only that since its start. So if nothing was applied, the lags add up.
+func carriedLag(earlier, later *v1.Spell) float32 {
+	untold := later.GetCause() == causeUnattended || later.GetCause() == causeSilent
+	follows := later.GetFromMs()-earlier.GetUntilMs() < SpellGap.Milliseconds() && later.GetUntilMs() > earlier.GetUntilMs()
+	stuck := millis(float64(earlier.GetWorstLagSeconds())) > earlier.GetUntilMs()-earlier.GetFromMs()-SpellGap.Milliseconds()
+	if !untold || !follows || !stuck {
+		return 0
+	}
+	return earlier.GetWorstLagSeconds() + float32(later.GetUntilMs()-earlier.GetUntilMs())/1000
+}
+
 // join returns a spell that covers two, which is the first if that does.
 func join(a, b *v1.Spell) *v1.Spell {
 	both := &v1.Spell{
 		Receiver: a.GetReceiver(), FromMs: min(a.GetFromMs(), b.GetFromMs()), UntilMs: max(a.GetUntilMs(), b.GetUntilMs()),
-		WorstLagSeconds: max(a.GetWorstLagSeconds(), b.GetWorstLagSeconds()), Cause: causeOf(a, b),
+		WorstLagSeconds: max(a.GetWorstLagSeconds(), b.GetWorstLagSeconds(), carriedLag(a, b)), Cause: causeOf(a, b),
 	}
 	if proto.Equal(both, a) {
 		return a

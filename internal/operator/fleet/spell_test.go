@@ -39,6 +39,18 @@ func TestCatchingUpDoesNotPutTheBlameOnTheLine(t *testing.T) {
 	}
 }
 
+func TestTheLagOfAWorkerThatStaysAwayGoesOnFromItsDepotsSilence(t *testing.T) {
+	spells := []*v1.Spell{silence("depot", 0, 30_000)}
+	for uptime := int64(4000); uptime <= 60_000; uptime += 2000 {
+		lag := float64(uptime) / 1000
+		status := &v1.NodeStatus{LagSeconds: lag, Progress: []*v1.Progress{{Name: "billing", LagSeconds: lag, Cause: "application"}}}
+		spells = addSpell(spells, spellOf(status, 28_000+uptime, 30_000+uptime))
+	}
+	if len(spells) != 1 || spells[0].GetWorstLagSeconds() != 90 {
+		t.Errorf("the spells are %v", spells)
+	}
+}
+
 func TestAReceiverTellsOfItsHangUntilACoreHasHeard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &vigil{started: time.Now(), status: func() *v1.NodeStatus { return &v1.NodeStatus{LagSeconds: 88.5} }}

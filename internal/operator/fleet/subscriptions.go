@@ -10,7 +10,7 @@ import (
 // anySubscription stands for those of a receiver that has not reported since the last restore.
 const anySubscription = "*"
 
-// Subscriptions returns the names of those that a roster expects, by their node's name in lower case.
+// Subscriptions returns the workers that a roster declares, by their node's name in lower case.
 func Subscriptions(roster facts.Roster, cores facts.Cores, restores uint64) map[string][]string {
 	expected := map[string][]string{}
 	for key, m := range roster {
@@ -18,10 +18,8 @@ func Subscriptions(roster facts.Roster, cores facts.Cores, restores uint64) map[
 		if _, seated := cores.Find(node); m.Generation.Retired() || atCore && !seated {
 			continue
 		}
-		for name, g := range m.Subscriptions {
-			if g.Expected() {
-				expected[node] = append(expected[node], strings.TrimPrefix(name, coreMark))
-			}
+		for _, worker := range m.Declared() {
+			expected[node] = append(expected[node], strings.TrimPrefix(worker, coreMark))
 		}
 	}
 	for _, receiver := range unheardSinceRestore(roster, restores) {
@@ -44,10 +42,11 @@ func unheardSinceRestore(roster facts.Roster, restores uint64) (receivers []stri
 func coreSubscriptions(roster facts.Roster) (keys []string) {
 	for key, m := range roster {
 		core, atCore := strings.CutPrefix(key, corePrefix)
-		for name, g := range m.Subscriptions {
-			if atCore && g.Expected() {
-				keys = append(keys, core+"/"+name)
-			}
+		if !atCore {
+			continue
+		}
+		for _, worker := range m.Declared() {
+			keys = append(keys, core+"/"+worker)
 		}
 	}
 	slices.Sort(keys)

@@ -15,20 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Why a receiver is a straggler.
-const (
-	reasonBehind     = "behind"
-	reasonSilent     = "silent"
-	reasonUnattended = "unattended"
-	reasonShort      = "short"
-	reasonAnonymous  = "anonymous"
-	reasonCrowded    = "crowded"
-	reasonUnknown    = "unknown"
-	reasonDiverged   = "diverged"
-	reasonForeign    = "foreign"
-	reasonGuest      = "guest"
-)
-
 // tally has what the receivers have answered during one call of Await.
 type tally struct {
 	current.Arrival
@@ -37,18 +23,14 @@ type tally struct {
 	mu     sync.Mutex // guards the fields below, and the informants
 	cores  []*informant
 	depots map[string]*depot
-	// elsewhere has those that run in other zones than the one that is awaited.
-	elsewhere map[string]*depot
-	// guestKeys has, by badge, the prefixes that each guest was last said to read.
-	guestKeys map[uint64][]string
 }
 
 // informant is a core that passes answers on.
 type informant struct {
 	tally *tally
 	name  string // folded
-	// heard says that it has told whom it asks, or has failed. telling says that it has not failed since it told.
-	heard, telling bool
+	// heard says that it has told whom it asks, or has failed.
+	heard bool
 }
 
 // depot is all that runs under one receiver's name.
@@ -58,22 +40,31 @@ type depot struct {
 	subscribed *v1.Standing
 	// answered says that some process has, during this call.
 	answered bool
-	// formerWorkers is how many a process that has gone had, if the roster lacked that.
-	formerWorkers uint32
-	formerPosts   facts.Posts
-	// running is the most workers that have shown life during this call, if it asks for that.
-	running uint32
 }
 
 // hasAnswered allows for a nil depot.
 func (d *depot) hasAnswered() bool { return d != nil && d.answered }
 
-// shows reports whether the depot's words show it to have the subscription, whose generation is on record.
-func (d *depot) shows(onRecord facts.Generation) bool {
+// runs reports whether a process of the depot has a worker that runs. d may be nil.
+func (d *depot) runs() bool {
+	if d == nil {
+		return false
+	}
 	for _, w := range d.processes {
-		if w.GetPresent() || w.GetCrowded() || onRecord.Expected() { // the last for one that has moved into the zone
+		if w.GetPresent() {
 			return true
 		}
+	}
+	return false
+}
+
+// shows reports whether the depot's words show it to have a worker, beside the name's generation on record. d may be nil.
+func (d *depot) shows(onRecord facts.Generation) bool {
+	switch {
+	case d == nil:
+		return false
+	case d.runs() || (onRecord.Expected() && len(d.processes) > 0): // the last for one that has moved into the zone
+		return true
 	}
 	return d.subscribed != nil && (!onRecord.Retired() || d.subscribed.GetUnrecorded())
 }
@@ -86,7 +77,7 @@ type word struct {
 }
 
 func newTally(a current.Arrival) *tally {
-	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}, elsewhere: map[string]*depot{}, guestKeys: map[uint64][]string{}}
+	return &tally{Arrival: a, news: wake.New(), depots: map[string]*depot{}}
 }
 
 func (t *tally) addCore(name string) *informant {
@@ -102,28 +93,16 @@ func (core *informant) take(news []*v1.Standing) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	defer t.news.Raise()
-	core.heard, core.telling = true, true
+	core.heard = true
 	for _, s := range news {
-		for _, guest := range s.GetGuests() {
-			if len(guest.GetPrefixes()) > 0 {
-				t.guestKeys[guest.GetBadge()] = guest.GetPrefixes()
-			}
-		}
-		depots := t.depots
-		if t.Zone != "" && s.GetZone() != t.Zone {
-			depots = t.elsewhere
-		}
-		d := depots[s.GetReceiver()]
+		d := t.depots[s.GetReceiver()]
 		if d == nil {
 			d = &depot{processes: map[uint64]word{}}
-			depots[s.GetReceiver()] = d
+			t.depots[s.GetReceiver()] = d
 		}
-		d.answered, d.running = d.answered || s.GetAnswered(), max(d.running, s.GetRunning())
-		if s.GetPresent() || s.GetUnrecorded() || s.GetNextIndex() > 0 {
+		d.answered = d.answered || s.GetAnswered()
+		if s.GetUnrecorded() || (s.GetNextIndex() > 0 && !s.GetUnlisted()) {
 			d.subscribed = s
-		}
-		if s.GetLost() {
-			d.formerWorkers, d.formerPosts = max(d.formerWorkers, s.GetMostWorkers()), d.formerPosts.Join(s.GetPosts())
 		}
 		old, known := d.processes[s.GetProcess()]
 		switch {
@@ -144,8 +123,8 @@ func (core *informant) fail() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	news := !core.heard
-	core.heard, core.telling = true, false
-	for _, d := range slices.AppendSeq(slices.Collect(maps.Values(t.depots)), maps.Values(t.elsewhere)) {
+	core.heard = true
+	for _, d := range t.depots {
 		before := len(d.processes)
 		maps.DeleteFunc(d.processes, func(_ uint64, w word) bool { return core.voids(w) })
 		news = news || len(d.processes) < before
@@ -161,71 +140,81 @@ func (t *tally) judge(
 ) (answer *v1.AwaitResponse, heardAll bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	answer = &v1.AwaitResponse{}
-	counted := make(map[string]bool, len(t.depots))
-	countAs := func(name string, late *v1.Straggler) {
-		counted[name] = true
-		answer.Expected = uint32(len(counted))
+	answer = &v1.AwaitResponse{WholeRoster: !t.Declared}
+	count := func(name string, late *v1.Straggler) {
+		answer.Expected++
 		if late != nil {
 			late.Receiver = strings.TrimPrefix(name, corePrefix)
 			answer.Stragglers = append(answer.Stragglers, late)
 		}
 	}
-	count := func(name string) {
-		m := roster[name]
-		late := t.judgeDepot(t.depots[name], m, epoch, branch)
-		if late == nil && m.Generation.Expected() && m.Vouched < restores { // it may have had more workers
-			late = &v1.Straggler{Reason: reasonUnknown}
-		}
-		countAs(name, late)
-	}
-	for name, m := range roster {
-		if m.Subscriptions[t.Name].Expected() && t.inZone(m) {
-			count(name)
-		}
-	}
-	heardAll = t.heardAllCores()
-	for name, d := range t.depots {
-		for _, w := range d.processes {
-			heardAll = heardAll && w.GetAnswered()
-		}
-		if !counted[name] && d.shows(roster[name].Subscriptions[t.Name]) {
-			count(name)
+	var doubted []string
+	consider := func(name string) {
+		switch m := roster[name]; {
+		case t.counts(name, m):
+			count(name, t.judgeDepot(t.depots[name], m, restores, epoch, branch))
+		case t.mayCount(name, m, restores):
+			doubted = append(doubted, name)
 		}
 	}
 	for name := range roster {
-		if len(counted) == 0 || counted[name] {
-			continue
+		consider(name)
+	}
+	heardAll = t.heardAllCores()
+	for name, d := range t.depots {
+		if _, listed := roster[name]; !listed {
+			consider(name)
 		}
-		if reason := t.mayHave(roster, name, restores); reason != "" {
-			countAs(name, &v1.Straggler{Reason: reason})
+		for _, w := range d.processes {
+			heardAll = heardAll && w.GetAnswered()
 		}
 	}
-	if isYes(answer) {
-		for name, late := range t.lastDoubts(doubtsCores(roster, restores), epoch, branch) {
-			countAs(name, late)
+	if answer.GetExpected() == 0 {
+		return answer, heardAll
+	}
+	for _, name := range doubted {
+		count(name, &v1.Straggler{Reason: t.depots[name].doubt()})
+	}
+	if len(answer.GetStragglers()) == 0 && doubtsCores(roster, restores) {
+		for _, core := range t.cores {
+			if name := corePrefix + core.name; t.counts(name, roster[name]) {
+				answer.Expected-- // It counts once.
+			}
+			count(core.name, &v1.Straggler{Reason: reasonUnknown})
 		}
 	}
 	slices.SortFunc(answer.Stragglers, func(a, b *v1.Straggler) int {
 		return cmp.Compare(a.GetReceiver(), b.GetReceiver())
 	})
-	answer.Applied = isYes(answer)
+	answer.Applied = len(answer.GetStragglers()) == 0
 	return answer, heardAll
 }
 
-func isYes(answer *v1.AwaitResponse) bool {
-	return answer.GetExpected() > 0 && len(answer.GetStragglers()) == 0
+// counts reports whether a node must apply the index. It needs the mutex.
+func (t *tally) counts(name string, m facts.Member) bool {
+	d, onRecord := t.depots[name], m.Subscriptions[t.Name]
+	switch {
+	case d.shows(onRecord) || (onRecord.Expected() && t.inZone(m)):
+		return true
+	case t.Declared || onRecord.Retired() || isAtCore(name):
+		return false
+	}
+	return (m.Generation.Expected() && t.inZone(m)) || (d != nil && len(d.processes) > 0)
 }
 
-// lastDoubts returns the nodes that prevent a yes although all that are expected have applied the index. It needs the mutex.
-func (t *tally) lastDoubts(ofCores bool, epoch stream.Epoch, branch stream.Branch) map[string]*v1.Straggler {
-	late := t.judgeGuests(epoch, branch)
-	if ofCores {
-		for _, core := range t.cores {
-			late[corePrefix+core.name] = &v1.Straggler{Reason: reasonUnknown}
-		}
+// mayCount reports whether a restore may have taken from the roster what makes a depot count: a worker, or its zone.
+// It needs the mutex.
+func (t *tally) mayCount(name string, m facts.Member, restores uint64) bool {
+	answered := t.depots[name].hasAnswered()
+	return m.Generation.Expected() && (m.Vouched < restores && (answered || t.inZone(m)) || m.Restores < restores && !answered)
+}
+
+// doubt returns the reason of a depot that may count. d may be nil.
+func (d *depot) doubt() string {
+	if d.hasAnswered() {
+		return reasonUnknown
 	}
-	return late
+	return reasonSilent
 }
 
 // heardAllCores needs the mutex.
@@ -245,95 +234,22 @@ func (t *tally) inZone(m facts.Member) bool {
 	return t.Zone == "" || m.Zone == nil || *m.Zone == t.Zone
 }
 
-// mayHave returns why a depot that is not known to have the subscription prevents a yes, or "".
-func (t *tally) mayHave(roster facts.Roster, name string, restores uint64) (reason string) {
-	switch doubted := t.doubts(roster, name, restores); {
-	case doubted && t.depots[name].hasAnswered():
-		return reasonUnknown
-	case doubted:
-		return reasonSilent
-	case roster[name].IsFull() && t.inZone(roster[name]):
-		return reasonCrowded
-	}
-	return ""
-}
-
-// doubts reports whether a receiver may have told of the subscription, although the roster lacks that.
-// After a restore, its zone on record may be an old one too.
-func (t *tally) doubts(roster facts.Roster, name string, restores uint64) bool {
-	m, answered := roster[name], t.depots[name].hasAnswered()
-	switch {
-	case !m.Generation.Expected():
-		return false
-	case m.Vouched < restores && (answered || t.inZone(m)):
-		return true
-	case answered:
-		return false
-	}
-	// By when a core is on record as missing, its receivers have turned to others.
-	justFailed := func(core *informant) bool {
-		return core.name == m.ReportsTo && !core.telling && roster[core.name].Heard == 0
-	}
-	return m.Restores < restores || (t.inZone(m) && slices.ContainsFunc(t.cores, justFailed))
-}
-
-func (t *tally) isReachedAt(at subscribe.Position) bool { return at.Index > t.Index && at.Epoch != 0 }
-
 // judgeDepot returns nil if every process of a depot has applied the index. d may be nil.
-func (t *tally) judgeDepot(d *depot, m facts.Member, epoch stream.Epoch, branch stream.Branch) *v1.Straggler {
+func (t *tally) judgeDepot(d *depot, m facts.Member, restores uint64, epoch stream.Epoch, branch stream.Branch) *v1.Straggler {
 	if d == nil || len(d.processes) == 0 {
 		return &v1.Straggler{Reason: reasonSilent}
 	}
-	holder, held := m.Holders[t.Name]
 	for process, w := range d.processes {
 		at := subscribe.Position{Index: w.GetNextIndex(), Epoch: w.GetEpoch()}
-		late := &v1.Straggler{AppliedIndex: max(at.Index, 1) - 1}
-		reached, posts := t.isReachedAt(at), facts.Posts(w.GetPosts())
-		switch {
-		case !w.GetAnswered():
-			late.Reason = reasonSilent
-		case at.Index > 0 && held && w.GetHolder() != holder:
-			late.Reason = reasonForeign
-		case at.Prove(epoch, branch) != nil:
-			late.Reason = reasonDiverged
-		case w.GetCrowded():
-			late.Reason = reasonCrowded
-		case w.GetAnonymous() && (reached || w.GetPresent()):
-			late.Reason = reasonAnonymous
-		case reached && w.GetWorkers() < max(w.GetMostWorkers(), m.Workers[t.Name], d.formerWorkers),
-			reached && (w.GetVacant() && !t.guestsFill(w.GetVacancies()) || posts.Lacks(m.Posts[t.Name]) || posts.Lacks(d.formerPosts)):
-			late.Reason = reasonShort
-		case reached:
-			w.counted = true
-			d.processes[process] = w
-			continue
-		case w.GetPresent():
-			late.Reason = reasonBehind
-		default:
-			late.Reason = reasonUnattended
+		reason := verdict(m, t.Name, t.Index, w.Standing, at.Prove(epoch, branch) != nil)
+		if reason != "" {
+			return &v1.Straggler{Reason: reason, AppliedIndex: max(at.Index, 1) - 1}
 		}
-		return late
+		w.counted = true
+		d.processes[process] = w
+	}
+	if m.Generation.Expected() && m.Vouched < restores { // it may have had more workers
+		return &v1.Straggler{Reason: reasonUnknown}
 	}
 	return nil
-}
-
-// unrecorded returns what the roster lacks of the subscriptions that were counted, other than retired ones.
-func (t *tally) unrecorded(roster facts.Roster) (generations, details) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	names, about := generations{}, details{}
-	for name, d := range t.depots {
-		key := keyOf(name, t.Name)
-		if d.subscribed == nil || !roster.IsNews(key, 1) {
-			continue
-		}
-		names[key], about[name] = 1, d.subscribed.GetZone()
-		if !isAtCore(name) {
-			names[name] = 1
-		}
-		if d.subscribed.GetPresent() {
-			about[key] = d.subscribed.GetHolder()
-		}
-	}
-	return names, about
 }

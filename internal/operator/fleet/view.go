@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -50,7 +49,7 @@ type View struct {
 	cores   atomic.Pointer[Cores]
 	name    string // folded
 	started time.Time
-	// news is raised when a report shows a name that the roster lacks.
+	// news is raised when a report shows something that the roster lacks.
 	news       wake.Signal
 	formerFile string
 	// knowsIssued says that there was such a file at the start.
@@ -69,10 +68,10 @@ type View struct {
 	sources   map[string][]*source
 	contacts  map[string]*contact
 	inherited generations
-	// crews has those that receivers have told of, until the roster has them.
-	crews map[string]facts.Crew
 	// restores is as of the last look for changes to the roster.
 	restores uint64
+	// resting says that the last such look put off what it found.
+	resting bool
 	// arrivals has, by folded name, the first that is not settled yet.
 	arrivals map[string]arrival
 	// sampleFrom is the Unix time at which the open sample begins.
@@ -102,14 +101,20 @@ type source struct {
 	// peak is the worst lag since the last sample, and recent has those before, the newest first.
 	peak   float32
 	recent []float32
-	// unrecorded has the names that it runs and the roster lacks, and told those that were retired when it was last polled.
-	unrecorded, told generations
+	// unrecorded has the names that it runs and the roster lacks.
+	unrecorded generations
+	// announced has, for each worker that it calls new, the generation that it got or gets for that.
+	announced generations
+	// generation is the receiver's own, as of its last report.
+	generation facts.Generation
+	// recallsMore says that it has outlived a restore, so that a retirement on record may be older than its workers.
+	recallsMore bool
+	// cores is the last list that it was told.
+	cores *Cores
 	// claimed says that the roster has shown it to report here.
 	claimed bool
 	// closed has the inquiries whose end it has yet to be told.
 	closed []uint64
-	// deposit is the last that it was sent.
-	deposit *v1.Deposit
 }
 
 // NewView serves the fleet's protocol and calls on a core's node.
@@ -117,7 +122,7 @@ func NewView(n *node.Node, config ViewConfig) *View {
 	v := &View{node: n, config: config, name: identity.FoldName(n.Name()), started: time.Now(), news: wake.New(), sources: map[string][]*source{}}
 	life, hangUp := context.WithCancel(context.Background())
 	v.coreClient, v.hangUp = transport.HTTPClientUntil(life, n.Credentials(), n.Network(), identity.Core), hangUp
-	v.inquiries, v.arrivals, v.crews = map[uint64]*inquiry{}, map[string]arrival{}, map[string]facts.Crew{}
+	v.inquiries, v.arrivals = map[uint64]*inquiry{}, map[string]arrival{}
 	v.hour, v.sampleFrom = newHour(), sampleOf(v.started)
 	v.ending = n.Renewals().Ending
 	v.loadHour()
@@ -175,65 +180,71 @@ func (v *View) poll(l line) {
 	src := &source{line: l, unrecorded: generations{}}
 	src.host, _, _ = net.SplitHostPort(l.RemoteAddr().String())
 	defer v.lose(identity.FoldName(l.Peer().Name), src)
-	var next atomic.Pointer[v1.Poll] // nil while a report is due
-	told := v.cores.Load()
-	next.Store(&v1.Poll{Cores: told.Addresses, CoresListed: told.Listed})
-	timer := time.AfterFunc(0, func() { _ = l.send(next.Swap(nil)) }) // a failure ends the next receive
+	var due atomic.Bool // says that a poll awaits its report
+	timer := time.AfterFunc(0, func() {
+		poll := v.nextPoll(src)
+		due.Store(true)
+		_ = l.send(poll) // a failure ends the next receive
+	})
 	defer timer.Stop()
-	heardAt := time.Now()
-	for wait := pollEvery / 16; ; wait = min(2*wait, pollEvery) {
-		report, err := v.nextReport(src)
-		if err != nil || next.Load() != nil || report.GetStatus() == nil {
-			return
-		}
-		distrust(report, l.Peer())
-		if !v.pulse.hungSince(heardAt) { // or else the report is as old as this core's hang
-			v.addUnknownLag(report.GetStatus())
-		}
-		heardAt = time.Now()
-		report.Status.State = string(health.StateOf(report.GetStatus()))
-		poll := v.take(src, report)
-		if cores := v.cores.Load(); cores != told {
-			told, poll.Cores, poll.CoresListed = cores, cores.Addresses, cores.Listed
-		}
-		next.Store(poll)
-		timer.Reset(wait)
-	}
-}
-
-// nextReport takes the answers and names that come before it, no faster than a receiver should send them.
-func (v *View) nextReport(src *source) (*v1.Sighting, error) {
+	heardAt, wait, asked := time.Now(), promptEvery, false
 	for {
 		frame := new(v1.Sighting)
-		if err := src.line.receive(frame); err != nil || len(frame.GetStandings())+len(frame.GetNames()) == 0 {
-			return frame, err
+		if l.receive(frame) != nil {
+			return
 		}
-		if len(frame.GetNames()) > 0 {
-			v.takeNames(src, frame)
+		if len(frame.GetStandings())+len(frame.GetNames()) > 0 {
+			v.takeAnswers(src, frame.GetStandings())
+			if len(frame.GetNames()) > 0 {
+				asked = !hasten(timer, heardAt.Add(promptEvery)) // A report that is on its way may be older than the news.
+			}
+			time.Sleep(answerEvery / 2) // no faster than a receiver should send them
+			continue
 		}
-		v.takeAnswers(src, frame.GetStandings())
-		time.Sleep(answerEvery / 2)
+		wasDue := due.Swap(false)
+		if !wasDue || frame.GetStatus() == nil {
+			return
+		}
+		distrust(frame, l.Peer())
+		if !v.pulse.hungSince(heardAt) { // or else the report is as old as this core's hang
+			v.addUnknownLag(frame.GetStatus())
+		}
+		heardAt = time.Now()
+		frame.Status.State = string(health.StateOf(frame.GetStatus()))
+		v.take(src, frame)
+		if asked {
+			wait, asked = promptEvery, false
+		}
+		timer.Reset(wait)
+		wait = min(2*wait, pollEvery)
 	}
 }
 
-// takeNames has new subscriptions and workers enrolled. A retired name waits for a report, unless the receiver had let it go.
-func (v *View) takeNames(src *source, frame *v1.Sighting) {
-	state, _ := v.config.Facts()
-	roster := state.Roster
+// hasten moves a timer to a time, and reports whether it was yet to fire.
+func hasten(timer *time.Timer, to time.Time) bool {
+	waiting := timer.Stop()
+	if waiting {
+		timer.Reset(time.Until(to))
+	}
+	return waiting
+}
+
+// nextPoll returns one that brings a receiver in line with the roster, and with the list of cores.
+func (v *View) nextPoll(src *source) *v1.Poll {
+	settled := v.isSettled(src)
+	roster, restores := v.roster(), v.countRestores()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, name := range frame.GetNames() {
-		key := keyOf(src.line.Peer().Name, name)
-		g := facts.Generation(1)
-		if !slices.ContainsFunc(src.last.GetStatus().GetProgress(), func(p *v1.Progress) bool { return p.GetName() == name && !p.GetGuest() }) {
-			g |= src.told[key]
-		}
-		if roster.IsNews(key, g) && progress.CheckName(name) == nil && len(src.unrecorded) <= facts.MaxSubscriptions {
-			src.unrecorded[key] = g
-			v.news.Raise()
-		}
+	poll := &v1.Poll{}
+	if m := roster[identity.FoldName(src.line.Peer().Name)]; settled {
+		poll = src.pollFor(m)
+		poll.Complete = m.Vouched >= restores
 	}
-	v.takeCrews(state, src, frame)
+	if cores := v.cores.Load(); cores != src.cores {
+		src.cores, poll.Cores, poll.CoresListed = cores, cores.Addresses, cores.Listed
+	}
+	poll.Closed, src.closed = src.closed, nil
+	return poll
 }
 
 // distrust keeps a report from speaking for another node, or from spoiling an answer that holds it.
@@ -290,11 +301,9 @@ func (v *View) addUnknownLag(s *v1.NodeStatus) {
 	}
 }
 
-// take keeps a report, and returns the next poll.
-func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
-	settled := v.isSettled(src)
-	state, _ := v.config.Facts()
-	roster, restores := state.Roster, v.countRestores()
+// take keeps a report.
+func (v *View) take(src *source, report *v1.Sighting) {
+	roster, restores := v.roster(), v.countRestores()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := report.GetStatus()
@@ -317,20 +326,11 @@ func (v *View) take(src *source, report *v1.Sighting) *v1.Poll {
 	}
 	m := roster[identity.FoldName(s.GetName())]
 	doubtPlaces(m, report)
-	vouched, justBack := m.Vouched >= restores, m.Restores < restores
-	poll := v.note(roster, src, !vouched && (justBack || report.GetComplete()))
-	v.takeCrews(state, src, report)
-	if settled {
-		poll.Rolls = rollsToTell(m, report)
+	src.recallsMore = m.Vouched < restores && (m.Restores < restores || report.GetComplete())
+	src.noteWorkers(roster)
+	if len(src.unrecorded) > 0 || lacksDetails(m, report) {
+		v.news.Raise()
 	}
-	poll.Complete = settled && vouched
-	if !vouched || state.RosterVouched < restores || doubtsCores(roster, restores) {
-		v.takeDeposit(state, report.GetDeposit())
-	} else if deposit := v.depositOf(roster); settled && !proto.Equal(deposit, src.deposit) {
-		poll.Deposit, src.deposit = deposit, deposit
-	}
-	poll.Closed, src.closed = src.closed, nil
-	return poll
 }
 
 // lose notes the end of a connection. Its last report stays, if there is no other.

@@ -1,11 +1,13 @@
-// Package progress keeps track of how far each subscription of a node has got,
-// and works out its lag and the cause. It only observes: no delivery depends on it.
+// Package progress keeps track of how far each subscription of a node has got, and works out its lag and the cause.
+// A named subscription is a process of a worker, which the cluster's roster declares: see worker.go.
 package progress
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -27,20 +29,51 @@ const (
 	// givenUpAfter tells who has ended a call. A node does so only after 30 s of silence. So a
 	// call that ends much sooner was ended by the application, however slow that was before.
 	givenUpAfter = 20 * time.Second
+	// guestMark follows the name of undeclared guests in a status, and maxGuestNames bounds those entries.
+	guestMark     = "/(guest)"
+	maxGuestNames = 32
 )
 
 // Subscriber says who reads.
 type Subscriber struct {
 	// Name is empty for one who is shown only while reading.
 	Name string
-	// Instance tells apart those who use one name.
+	// Worker is the id that tells apart the workers of one name, or empty.
+	Worker string
+	// Instance tells apart processes.
 	Instance uint64
-	// Guest is set for one who is not to be missed.
+	// Guest is set for a worker of another node, which is not missed here.
 	Guest bool
+	// Unheard is set for a guest until that node has answered it, and so can have declared it. It counts here while it reads.
+	Unheard bool
 	// Holder is the name in the credentials of a subscriber in another process.
 	Holder string
 	// ReadsFormat is the latest that it reads, if it is in another process and decodes blocks itself.
 	ReadsFormat uint32
+}
+
+func (who Subscriber) isWorker() bool { return who.Name != "" && !who.Guest }
+
+// isUndeclared reports whether it is a worker that no node may know of.
+func (who Subscriber) isUndeclared() bool { return who.Name != "" && who.Guest && who.Unheard }
+
+// process returns what stays the same from call to call.
+func (who Subscriber) process() Subscriber {
+	who.Unheard = false
+	return who
+}
+
+// Check accepts a subscriber that gives a name, or an id.
+func (who Subscriber) Check() error {
+	switch err := CheckName(who.Name); {
+	case who.Worker == "":
+		return err
+	case who.Name == "":
+		return errors.New("a worker's id needs the name of a subscription")
+	case who.Instance == 0:
+		return errors.New("a worker's id needs an instance: a random number that the process draws at its start")
+	}
+	return CheckWorker(who.Name + "/" + who.Worker)
 }
 
 // CheckName accepts the names that a subscription may have.
@@ -51,6 +84,15 @@ func CheckName(name string) error {
 	return nil
 }
 
+// CheckWorker accepts NAME and NAME/ID.
+func CheckWorker(key string) error {
+	name, id, hasID := strings.Cut(key, "/")
+	if err := identity.CheckName(id); hasID && err != nil {
+		return cmp.Or(CheckName(name), fmt.Errorf("id of a worker: %w", err))
+	}
+	return CheckName(name)
+}
+
 // Board holds the progress of one node's subscriptions. It is safe for concurrent use.
 type Board struct {
 	started time.Time
@@ -58,17 +100,13 @@ type Board struct {
 	claimed, changed wake.Signal
 	complete         atomic.Bool
 
-	mu      sync.Mutex // guards all below, and the readers
-	readers []*Reader
-	// holders has whom each name belongs to, folded.
-	holders map[string]string
-	// crews has a record of each name that is missed, and crowded says that a name found no room there.
-	crews   map[string]*crew
-	crowded bool
+	mu      sync.Mutex // guards all below, the readers and the workers
+	readers map[Subscriber]*Reader
+	// workers has them by name and id, and listed is how many of them are.
+	workers map[string]map[string]*worker
+	listed  int
 	// uninformed is as in SetUninformed.
 	uninformed bool
-	// lastMoment is the last that was given out.
-	lastMoment time.Duration
 	// known says when the node learned of each index, up to next.
 	known timeline
 	next  uint64
@@ -80,7 +118,10 @@ type Board struct {
 
 // NewBoard returns an empty board.
 func NewBoard() *Board {
-	return &Board{started: time.Now(), claimed: wake.New(), changed: wake.New(), holders: map[string]string{}, crews: map[string]*crew{}}
+	return &Board{
+		started: time.Now(), claimed: wake.New(), changed: wake.New(),
+		readers: map[Subscriber]*Reader{}, workers: map[string]map[string]*worker{},
+	}
 }
 
 func (b *Board) lock() (now time.Duration) {
@@ -117,35 +158,55 @@ func (b *Board) Restart() {
 	}
 }
 
-// Open notes a subscriber who has applied all before a position, and now reads on.
-func (b *Board) Open(who Subscriber, next Position) *Reader { return b.OpenCall(who, next, Call{}) }
-
-// OpenCall is Open for a subscriber that has keys, or is in another process.
-func (b *Board) OpenCall(who Subscriber, next Position, call Call) *Reader {
+// Open notes the start of a call by a subscriber who has applied all before a position. It fails with ErrReplaced.
+func (b *Board) Open(who Subscriber, next Position) (*Reader, error) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	var r *Reader
-	if who.Name != "" {
-		r = b.caller(now, who, next, call)
+	if who.Name == "" && who.Instance == 0 {
+		who.Instance = rand.Uint64() // no report can be about it
 	}
-	isNew := r == nil
-	if isNew {
-		r = b.add(now, who)
+	r, err := b.reader(now, who)
+	if err != nil {
+		return nil, err
 	}
 	r.replays = who.Name == "" && who.Holder != "" && b.isOld(now, next.Index)
-	r.begin(now, call)
 	r.open++
-	// An instance that has reported in an earlier call will do so in this one.
-	r.reports = r.reports && r.who.Instance != 0
-	r.unresponsive, r.forgotten, r.ended, r.left, r.mistakable = false, false, false, false, false
-	r.applied.Store(next)
-	r.handed, r.sent, r.heardAt = next.Index, timeline{}, now
-	b.noteCall(now, r)
-	b.admit(now, r)
-	if isNew {
-		b.succeed(now, r)
+	if r.open > 1 && who.ReadsFormat == 0 { // A program in Go draws an instance for each subscription.
+		r.ambiguousUntil = now + MissedAfter
 	}
-	return r
+	// An instance that has reported in an earlier call will do so in this one.
+	r.reports = r.reports && who.Instance != 0
+	r.handed, r.sent, r.answered = next.Index, timeline{}, false
+	r.hear(now, next)
+	return r, nil
+}
+
+// reader returns a subscriber's, which may be new.
+func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
+	if r := b.readers[who.process()]; r != nil {
+		r.who.Unheard = who.Unheard
+		return r, nil
+	}
+	r := &Reader{board: b, who: who, changedAt: now}
+	if who.isWorker() {
+		err := b.worker(now, who.Name, who.Worker).admit(r)
+		if err != nil {
+			return nil, err
+		}
+	}
+	b.readers[who.process()] = r
+	return r, nil
+}
+
+// drop takes a reader off the board.
+func (b *Board) drop(r *Reader) {
+	if b.readers[r.who.process()] == r {
+		delete(b.readers, r.who.process())
+	}
+	if r.worker != nil {
+		delete(r.worker.processes, r)
+		r.worker = nil
+	}
 }
 
 // isOld reports whether a command was due for delivery before now.
@@ -160,117 +221,42 @@ func (r *Reader) gotOnTime(index uint64, committedAt time.Duration) bool {
 	return sent && at-committedAt <= stream.Promise
 }
 
-// Report notes that a subscriber has applied all before a position. It returns the reader if that
-// is stuck at a command whose age only the command's block can tell, which Date then takes.
-func (b *Board) Report(who Subscriber, next Position) (undated *Reader) {
-	return b.ReportFrom(nil, who, next)
-}
-
-// ReportFrom is Report, with the line that the call comes on, and any keys that it gives.
-func (b *Board) ReportFrom(line Line, who Subscriber, next Position, keys ...string) (undated *Reader) {
+// Report notes that a subscriber has applied all before a position, and whether it ends with that. It returns the
+// reader if that is stuck at a command whose age only the command's block can tell, which Date then takes.
+// It fails with ErrReplaced. Its cost does not depend on how many others read.
+func (b *Board) Report(who Subscriber, next Position, last bool) (undated *Reader, _ error) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	readers := b.reporters(who, line)
-	if nameless := who; len(readers) == 0 && who.Instance != 0 { // it may have found no room
-		nameless.Name = ""
-		readers = slices.DeleteFunc(b.reporters(nameless, line), func(r *Reader) bool { return !who.Guest && r.wanted != who.Name })
+	if b.readers[who.process()] == nil && !b.mayBeginWithReport(who, last) {
+		return nil, nil
 	}
-	switch {
-	case len(readers) == 1:
-		defer readers[0].watchReports(now, line)
-		return b.report(now, readers[0], next, keys)
-	case len(readers) == 0 && who.Name != "":
-		r := b.add(now, who)
-		r.watchReports(now, line)
-		defer b.succeed(now, r)
-		return b.report(now, r, next, keys)
-	}
-	for _, r := range readers {
-		r.mistakable = true
-	}
-	b.count(now, who.Name)
-	return nil
-}
-
-func (b *Board) report(now time.Duration, r *Reader, next Position, keys []string) (undated *Reader) {
-	if r.duty.prefixes == nil && len(keys) > 0 {
-		r.duty = dutyOf(keys)
+	r, err := b.reader(now, who)
+	if err != nil {
+		return nil, err
 	}
 	was := r.applied.Load()
 	stuck := was.Index == next.Index
 	if stuck {
 		next.Epoch = cmp.Or(next.Epoch, was.Epoch)
 	}
-	r.applied.Store(next)
-	r.heardAt, r.reports, r.unresponsive, r.left, r.mistakable = now, true, false, false, false
-	b.noteReport(now, r)
-	b.admit(now, r)
+	r.hear(now, next)
+	r.reports, r.left = true, last
 	if _, dated := r.backlog.find(next.Index); !stuck || dated || r.open > 0 || next.Index >= b.inherited {
-		return nil
+		return nil, nil
 	}
-	return r
+	return r, nil
 }
 
-// Expect has the board miss a name until it is used, unless it knows the name.
-func (b *Board) Expect(name string) {
-	now := b.lock()
-	defer b.mu.Unlock()
-	b.expect(now, name)
-}
-
-// expect adds a reader that stands for a name's application until that comes.
-func (b *Board) expect(now time.Duration, name string) {
-	if CheckName(name) == nil && b.enlist(name) != nil && !b.has(name) {
-		b.add(now, Subscriber{Name: name, Holder: b.holders[name]})
+// mayBeginWithReport reports whether a process that has made no call is put on the board, as one that reads at a standby is.
+func (b *Board) mayBeginWithReport(who Subscriber, last bool) bool {
+	w := b.workers[who.Name][who.Worker]
+	switch {
+	case !who.isWorker():
+		return false
+	case w == nil:
+		return b.listed < MaxWorkers
 	}
-}
-
-func (b *Board) remove(which func(*Reader) bool) { b.readers = slices.DeleteFunc(b.readers, which) }
-
-// succeed has a new reader, which has been counted, take over from those that have ended.
-func (b *Board) succeed(now time.Duration, heir *Reader) {
-	if heir.who.Name != "" && !b.isGuest(heir.who) {
-		b.remove(func(r *Reader) bool { return r.who.Name == heir.who.Name && r.open == 0 && r.left })
-	}
-	b.prune(now)
-}
-
-// prune drops those who have gone and are not missed: guests, and those whose name is still in use.
-// A name's count outlasts its readers.
-func (b *Board) prune(now time.Duration) {
-	used := map[string]bool{}
-	for _, r := range b.readers {
-		switch {
-		case r.wanted != "" && r.open > 0:
-			b.readmit(now, r)
-		case r.forgotten && r.probe(now) && r.life.until > r.forgottenAt:
-			b.admit(now, r)
-		}
-		if r.isWorker() && !b.isForeign(r.who) && r.present(now) {
-			used[r.who.Name] = true
-		}
-	}
-	var strays []*Reader
-	b.remove(func(r *Reader) bool {
-		switch {
-		case r.isStray():
-			gone := !r.present(now) && !r.probe(now)
-			if gone {
-				strays = append(strays, r)
-			}
-			return gone
-		case r.who.Name == "":
-			return r.open == 0
-		case r.present(now):
-			return false
-		case r.who.Guest:
-			return !r.probe(now)
-		}
-		return (r.forgotten || b.isForeign(r.who) || used[r.who.Name]) && !r.probe(now)
-	})
-	for _, r := range strays {
-		b.adopt(now, r)
-	}
+	return !last || len(w.processes) == 0 // One that has ended replaces nobody.
 }
 
 // Beyond returns how many commands exist after an index, and for how long the first has been known.
@@ -305,65 +291,93 @@ func (s Stream) undoneFrom(at Position) uint64 {
 	return s.UndoneFrom(at)
 }
 
-// Describe fills in each name's progress, and the node's lag.
+// Describe fills in each worker's progress, that of the slowest other subscription, and the node's lag.
 func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	now := b.lock()
 	defer b.mu.Unlock()
-	b.prune(now) // A worker that is no longer shown must not be counted.
-	short := map[string]bool{}
-	for name, c := range b.crews {
-		workers := b.count(now, name)
-		short[name] = c.Most > 1 && workers < c.Most || workers > 0 && c.vacant
-	}
 	s.LagSeconds = known.Silence.Seconds()
-	byName, shown, needed := map[string]*v1.Progress{}, map[Subscriber]bool{}, b.needed(now, known)
-	for _, r := range b.readers {
-		if r.who.Guest && !r.present(now) { // it may have gone back, and left its line open
-			continue
-		}
+	byKey, crowded := map[string]*v1.Progress{}, false
+	show := func(key string, p *v1.Progress) {
+		p.Name = key
+		byKey[key] = combine(byKey[key], p)
+	}
+	showReader := func(key string, r *Reader) {
 		p := b.judge(now, r, known)
-		p.Short, p.NeededIndex = short[p.GetName()], needed[p.GetName()]
-		if b.isOwnLag(r) {
+		if !r.replays {
 			s.LagSeconds = max(s.LagSeconds, p.GetLagSeconds())
 		}
-		if b.isOwnLag(r) && p.GetLagCommands() > 0 && r.handed < b.next {
+		if !r.replays && p.GetLagCommands() > 0 && r.handed < b.next {
 			s.LagBlocks = max(s.LagBlocks, known.Head-min(r.block, known.Head))
 		}
-		if other := byName[p.GetName()]; other != nil {
-			p = combine(other, p)
-		}
-		byName[p.GetName()] = p
-		if r.isWorker() && !b.isForeign(r.who) && r.present(now) {
-			if shown[r.who] { // those that look alike may be one
-				p.Subscribers--
-			}
-			shown[r.who] = true
+		show(key, p)
+	}
+	for _, r := range b.readers {
+		switch key := r.who.Name + guestMark; {
+		case r.who.isUndeclared() && (len(byKey) < maxGuestNames || byKey[key] != nil):
+			showReader(key, r)
+			byKey[key].Guest = true
+		case !r.who.isWorker():
+			showReader("", r)
 		}
 	}
-	s.Progress, s.SlowestGuest = slices.SortedFunc(maps.Values(byName), worstFirst), b.slowestGuest(now, known)
-	if b.crowded {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("subscriptions have over %d names, so some are shown without theirs: retire those that have gone", MaxNames))
+	for name := range b.workers {
+		for _, w := range b.workersOf(now, name) {
+			key := w.key()
+			if !w.listed && b.listed >= MaxWorkers {
+				key, crowded = "", true
+			}
+			doubted := b.uninformed
+			for r := range w.ownProcesses {
+				showReader(key, r)
+				doubted = doubted || r.isAmbiguous(now)
+			}
+			if key == "" {
+				continue
+			}
+			if byKey[key] == nil {
+				show(key, b.judgeAbsent(now, w))
+				s.LagSeconds = max(s.LagSeconds, byKey[key].GetLagSeconds())
+			}
+			byKey[key].Guest, byKey[key].Short = !w.listed, w.Shared()
+			if doubted {
+				byKey[key].NeededIndex = new(uint64(0))
+			}
+		}
+	}
+	s.Progress = slices.SortedFunc(maps.Values(byKey), worstFirst)
+	if crowded {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("there are over %d workers, so some are not declared: retire those that have gone", MaxWorkers))
 	}
 }
 
-// combine returns the worse of two entries of a name, with the subscribers of both. Only the name's holder counts.
-func combine(own, other *v1.Progress) *v1.Progress {
-	oldest := cmp.Or(min(own.GetReadsFormat(), other.GetReadsFormat()), own.GetReadsFormat(), other.GetReadsFormat())
-	own.ReadsFormat, other.ReadsFormat = oldest, oldest
-	if own.GetGuest() && !other.GetGuest() {
-		own, other = other, own
+// combine returns the worse of two entries, with the subscribers of both. The first may be nil.
+func combine(one, other *v1.Progress) *v1.Progress {
+	if one == nil {
+		return other
 	}
-	if own.GetName() != "" && own.GetGuest() != other.GetGuest() && !strings.EqualFold(own.GetHolder(), other.GetHolder()) {
-		return own
-	}
-	subscribers, guest := own.GetSubscribers()+other.GetSubscribers(), own.GetGuest()
-	worse := slices.MinFunc([]*v1.Progress{own, other}, worstFirst)
-	worse.Subscribers, worse.Guest = subscribers, guest
-	slower := slices.MinFunc([]*v1.Progress{worse, own, other}, func(a, b *v1.Progress) int { return cmp.Compare(a.GetNextIndex(), b.GetNextIndex()) })
-	if worse.GetName() != "" && !health.Undone(worse) { // A worker that is only away ranks first, wherever it is.
+	oldest := cmp.Or(min(one.GetReadsFormat(), other.GetReadsFormat()), one.GetReadsFormat(), other.GetReadsFormat())
+	subscribers := one.GetSubscribers() + other.GetSubscribers()
+	worse := slices.MinFunc([]*v1.Progress{one, other}, worstFirst)
+	worse.Subscribers, worse.ReadsFormat = subscribers, oldest
+	slower := slices.MinFunc([]*v1.Progress{worse, one, other}, func(a, b *v1.Progress) int { return cmp.Compare(a.GetNextIndex(), b.GetNextIndex()) })
+	if worse.GetName() != "" && !health.Undone(worse) { // The retention goes by a worker's place.
 		worse.NextIndex, worse.Epoch, worse.LagCommands, worse.LagSeconds = slower.GetNextIndex(), slower.GetEpoch(), slower.GetLagCommands(), slower.GetLagSeconds()
 	}
 	return worse
+}
+
+// judgeAbsent describes a worker that has not been here since the node's start, and so has no position.
+// One that has run before is late from that start. Another is from the first command since it came to be expected.
+func (b *Board) judgeAbsent(now time.Duration, w *worker) *v1.Progress {
+	p := &v1.Progress{Holder: w.Holder, Cause: health.Application}
+	learned, exists := b.known.find(max(w.firstIndex, b.inherited))
+	switch {
+	case w.Held && b.next > 1:
+		p.LagSeconds = (now - w.since).Seconds()
+	case exists:
+		p.LagSeconds = (now - learned).Seconds()
+	}
+	return p
 }
 
 func worstFirst(a, b *v1.Progress) int {
@@ -380,8 +394,7 @@ func worstFirst(a, b *v1.Progress) int {
 func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	at := r.applied.Load()
 	p := &v1.Progress{
-		Name: r.who.Name, Holder: r.who.Holder, Guest: b.isGuest(r.who) || r.forgotten,
-		NextIndex: at.Index, Epoch: at.Epoch,
+		Holder: r.who.Holder, NextIndex: at.Index, Epoch: at.Epoch,
 		ReadsFormat: r.who.ReadsFormat, UndoneFrom: known.undoneFrom(at),
 	}
 	applied := cmp.Or(p.GetUndoneFrom(), at.Index)

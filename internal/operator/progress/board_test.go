@@ -24,6 +24,22 @@ func run(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) { test(&rig{Board: NewBoard(), t: t}) })
 }
 
+func (r *rig) open(who Subscriber, next Position) *Reader {
+	r.t.Helper()
+	reader, err := r.Open(who, next)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return reader
+}
+
+func (r *rig) report(who Subscriber, next Position) {
+	r.t.Helper()
+	if _, err := r.Report(who, next, false); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
 // flow commits for a while, and calls each after every command.
 func (r *rig) flow(d time.Duration, each ...func()) {
 	for range d / (100 * time.Millisecond) {
@@ -67,7 +83,7 @@ func (r *rig) want(state health.State, name string, lag time.Duration, commands 
 func TestLagGoesOnGrowingAndAFastReaderDoesNotHideIt(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(time.Minute)
-		stuck, tail := r.Open(Subscriber{}, Position{Index: r.last + 1}), r.Open(Subscriber{}, Position{Index: r.last + 1})
+		stuck, tail := r.open(Subscriber{}, Position{Index: r.last + 1}), r.open(Subscriber{}, Position{Index: r.last + 1})
 		stuck.Handed(block(r.last + 1))
 		follow := func() { take(tail, r.last) }
 		r.flow(10*time.Minute, follow)
@@ -88,7 +104,7 @@ func TestABacklogFromBeforeTheNodesStartHasItsRealAge(t *testing.T) {
 		r.last = 1000
 		r.Reach(r.last + 1)
 		r.SetTime(stream.TimeOf(streamNow))
-		app := r.Open(Subscriber{Name: "app"}, Position{Index: 1})
+		app := r.open(Subscriber{Name: "app"}, Position{Index: 1})
 		for index, age := range []time.Duration{3 * time.Hour, 2 * time.Hour, time.Hour} {
 			old := block(uint64(index + 1))
 			old.Time = stream.TimeOf(streamNow.Add(-age))
@@ -105,7 +121,7 @@ func TestABacklogFromBeforeTheNodesStartHasItsRealAge(t *testing.T) {
 
 func TestTheCauseFollowsWhoWaitsForWhom(t *testing.T) {
 	run(t, func(r *rig) {
-		app, next := r.Open(Subscriber{Name: "app"}, Position{Index: 1}), uint64(1)
+		app, next := r.open(Subscriber{Name: "app"}, Position{Index: 1}), uint64(1)
 		everyOther := func(step func()) func() {
 			return func() {
 				if r.last%2 == 0 {
@@ -135,33 +151,36 @@ func TestTheCauseFollowsWhoWaitsForWhom(t *testing.T) {
 
 func TestANameIsMissedUntilItReturnsOrIsForgotten(t *testing.T) {
 	run(t, func(r *rig) {
-		r.Open(Subscriber{Name: "app", Instance: 1}, Position{Index: 1}).Close()
-		r.Open(Subscriber{Name: "passing", Guest: true}, Position{Index: 1}).Close()
+		r.open(Subscriber{Name: "app", Instance: 1}, Position{Index: 1}).Close()
+		r.open(Subscriber{Name: "passing", Guest: true}, Position{Index: 1}).Close()
 		r.want(health.Ready, "app", 0, 0, "")
 		time.Sleep(time.Minute) // with an idle stream
 		r.want(health.Unattended, "app", 0, 0, health.Application)
 
-		again, twin := r.Open(Subscriber{Name: "app", Instance: 2}, Position{Index: 1}), r.Open(Subscriber{Name: "app", Instance: 3}, Position{Index: 1})
+		again := r.open(Subscriber{Name: "app", Instance: 2}, Position{Index: 1})
 		r.flow(time.Minute, func() { take(again, r.last) })
 		r.Forget("app")
-		r.want(health.Lagging, "app", time.Minute, 600, health.Application)
-		if all := r.status(0).GetProgress(); len(all) != 1 || all[0].GetSubscribers() != 2 {
-			t.Errorf("two use the name, and status has %v", all)
-		}
-		twin.Close()
-		time.Sleep(time.Minute)
 		r.want(health.Ready, "app", 0, 0, "")
 
-		r.Expect("other")
+		r.Recall("other", Roll{})
 		r.want(health.Unattended, "other", 0, 0, health.Application)
 		r.Forget("other")
 		r.want(health.Ready, "app", 0, 0, "")
 	})
 }
 
+func TestAWorkerThatStaysAwayAfterARestartIsLate(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Recall("app", Roll{Generation: 1, Holder: "ada", Held: true})
+		r.flow(time.Second)
+		time.Sleep(59 * time.Second)
+		r.want(health.Unattended, "app", time.Minute, 0, health.Application)
+	})
+}
+
 func TestANameCanBeForgottenAMomentAfterItsApplicationStops(t *testing.T) {
 	run(t, func(r *rig) {
-		r.Open(Subscriber{Name: "app", Instance: 1}, Position{Index: 1}).Close()
+		r.open(Subscriber{Name: "app", Instance: 1}, Position{Index: 1}).Close()
 		time.Sleep(time.Second)
 		r.Forget("app")
 		if time.Sleep(time.Minute); len(r.status(0).GetProgress()) > 0 {
@@ -172,11 +191,11 @@ func TestANameCanBeForgottenAMomentAfterItsApplicationStops(t *testing.T) {
 
 func TestANameCanBeForgottenWhileItsDeadConnectionLingers(t *testing.T) {
 	run(t, func(r *rig) {
-		who := Subscriber{Name: "app", Instance: 1}
-		reader, missed := r.Open(who, Position{Index: 1}), func() bool { return !r.status(0).GetProgress()[0].GetGuest() }
-		r.Report(who, Position{Index: 1})
+		who := Subscriber{Name: "app", Holder: "ada", Instance: 1}
+		reader, missed := r.open(who, Position{Index: 1}), func() bool { return !r.status(0).GetProgress()[0].GetGuest() }
+		r.report(who, Position{Index: 1})
 		r.Forget("app")
-		if r.Report(who, Position{Index: 1}); !missed() {
+		if r.report(who, Position{Index: 1}); !missed() {
 			t.Error("one that runs is forgotten")
 		}
 		if r.Forget("app"); missed() {
@@ -196,10 +215,10 @@ func TestAHungApplicationIsNotSaidToHaveGone(t *testing.T) {
 	} {
 		run(t, func(r *rig) {
 			who := Subscriber{Name: "app", Instance: 1}
-			reader := r.Open(who, Position{Index: 1})
-			r.Report(who, Position{Index: 1})
+			reader := r.open(who, Position{Index: 1})
+			r.report(who, Position{Index: 1})
 			reader.Close()
-			reader = r.Open(who, Position{Index: 1})
+			reader = r.open(who, Position{Index: 1})
 			time.Sleep(silence)
 			reader.Close()
 			time.Sleep(time.Minute)
@@ -213,12 +232,12 @@ func TestAHungApplicationIsNotSaidToHaveGone(t *testing.T) {
 func TestAReaderOfOldCommandsIsNoLagUntilItHasCaughtUp(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(time.Minute)
-		tail := r.Open(Subscriber{Holder: "operator"}, Position{Index: 1})
+		tail := r.open(Subscriber{Holder: "operator"}, Position{Index: 1})
 		r.flow(time.Minute)
 		if s := r.status(0); health.StateOf(s) != health.Ready || len(health.Advice(s)) > 0 {
 			t.Errorf("beside a slow tail from the start, the status is %v", s)
 		}
-		app := r.Open(Subscriber{Holder: "depot"}, Position{Index: r.last + 1})
+		app := r.open(Subscriber{Holder: "depot"}, Position{Index: r.last + 1})
 		r.flow(time.Minute)
 		r.want(health.Lagging, "", time.Minute, 600, health.Application)
 		app.Close()
@@ -233,7 +252,7 @@ func TestAReaderOfOldCommandsIsNoLagUntilItHasCaughtUp(t *testing.T) {
 func TestAReaderThatSitsOnACommandWhichCameOnTimeIsLag(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(100 * time.Millisecond) // The node first hears of the stream with this command in it.
-		app := r.Open(Subscriber{Holder: "depot"}, Position{Index: 1})
+		app := r.open(Subscriber{Holder: "depot"}, Position{Index: 1})
 		app.Handed(block(1))
 		r.flow(time.Minute)
 		r.want(health.Lagging, "", time.Minute, 601, health.Application)
@@ -243,14 +262,14 @@ func TestAReaderThatSitsOnACommandWhichCameOnTimeIsLag(t *testing.T) {
 func TestNamesPastTheLimitStillCount(t *testing.T) {
 	run(t, func(r *rig) {
 		r.flow(time.Minute)
-		for i := range MaxNames {
-			r.Report(Subscriber{Name: fmt.Sprint("app-", i)}, Position{Index: r.last + 1})
+		for i := range MaxWorkers {
+			r.report(Subscriber{Name: fmt.Sprint("app-", i)}, Position{Index: r.last + 1})
 		}
 		extra := Subscriber{Name: "extra", Instance: 7}
-		r.Open(extra, Position{Index: 1})
-		r.Report(extra, Position{Index: 301})
+		r.open(extra, Position{Index: 1})
+		r.report(extra, Position{Index: 301})
 		r.want(health.Lagging, "", 30*time.Second, 300, health.Application)
-		if s := r.status(0); len(s.GetProgress()) != MaxNames+1 || len(s.GetWarnings()) != 1 {
+		if s := r.status(0); len(s.GetProgress()) != MaxWorkers+1 || len(s.GetWarnings()) != 1 {
 			t.Errorf("%d entries, and the warnings %q", len(s.GetProgress()), s.GetWarnings())
 		}
 	})
@@ -259,7 +278,7 @@ func TestNamesPastTheLimitStillCount(t *testing.T) {
 // BenchmarkBlock is what one block costs a node with one subscription.
 func BenchmarkBlock(b *testing.B) {
 	board, next := NewBoard(), block(0)
-	reader := board.Open(Subscriber{Name: "app"}, Position{Index: 1})
+	reader, _ := board.Open(Subscriber{Name: "app"}, Position{Index: 1})
 	for b.Loop() {
 		next.FirstIndex++
 		board.Reach(next.NextIndex())

@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"context"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -13,26 +14,22 @@ const memory = stream.Promise
 type Reader struct {
 	board *Board
 	who   Subscriber
+	// worker is nil unless the subscriber is one of its processes.
+	worker *worker
+	// replaced ends when a later process gives the worker's id. It is nil without an id.
+	replaced context.Context
+	replace  context.CancelFunc
 	// open counts its calls in progress, and heardAt is when it last showed life.
 	open    int
 	heardAt time.Duration
-	life    life
-	calls
-	duty duty
-	// visits is the name of a guest, also of one that is shown without it.
-	visits string
-	away
-	// wanted is its name, while the board has no room for that.
-	wanted string
 	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
 	reports, unresponsive bool
-	// ended says that its last call ended without a page to apply, and left that it has not reported since.
-	ended, left bool
-	// mistakable says that the last report may have been its own or another's, and so counted for neither.
-	mistakable bool
-	// forgotten says that it was retired, at forgottenAt, and has shown no life since.
-	forgotten   bool
-	forgottenAt time.Duration
+	// answered says that its call ends with a page, after which it will call again. left says that it has ended otherwise.
+	answered, left bool
+	// ambiguousUntil is some time after it began a call beside another.
+	ambiguousUntil time.Duration
+	// works says that it has taken commands here, and noted that its worker knows that.
+	works, noted bool
 	// replays says that it has no name, is in another process, began with old commands and has yet to
 	// catch up, as a tail from the start. Its lag is of its own choosing, and is not the node's.
 	replays bool
@@ -70,6 +67,29 @@ func (r *Reader) Handed(block *stream.Signed) {
 		r.sent.add(now, r.handed)
 		r.date(block.Header)
 	}
+	if block != nil && block.Count > 0 && !r.works {
+		r.works = true
+		r.worker.hear(now, r)
+	}
+}
+
+// hear takes a call or a report, with the position that it gives.
+func (r *Reader) hear(now time.Duration, next Position) {
+	was := r.applied.Load()
+	r.applied.Store(next)
+	r.works = r.works || (was.Index > 0 && next.Index > was.Index)
+	r.heardAt, r.unresponsive, r.left = now, false, false
+	r.worker.hear(now, r)
+}
+
+// Replaced returns a context that ends when a later process gives the worker's id, or nil if there is no id.
+func (r *Reader) Replaced() context.Context { return r.replaced }
+
+// Answered says that a caller who still waits gets a page.
+func (r *Reader) Answered() {
+	r.board.lock()
+	defer r.board.mu.Unlock()
+	r.answered = true
 }
 
 // Date takes the header of a block that the subscriber has got from elsewhere.
@@ -101,13 +121,15 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
-	b.count(now, r.who.Name)
+	// The end of a call shows that the caller was there, unless it comes when the node gives up a silent machine.
+	if silence := now - r.heardAt; r.worker != nil && !r.isInside() && (silence < givenUpAfter || silence > 2*givenUpAfter) {
+		r.worker.noteEnd(now, r)
+	}
 	r.open--
-	r.ended = r.open == 0 && r.pageEnd == 0
-	r.left = r.ended
+	r.left = r.left || (r.open == 0 && !r.answered)
 	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
-	if r.who.Name == "" && !r.stray || r.forgotten && r.ended {
-		b.remove(func(other *Reader) bool { return other == r })
+	if r.worker == nil && r.open == 0 {
+		b.drop(r)
 	}
 }
 
@@ -139,5 +161,21 @@ func (r *Reader) sitsOn(now time.Duration, index uint64) bool {
 
 // present reports whether the application is there, or was just now.
 func (r *Reader) present(now time.Duration) bool {
-	return r.open > 0 || r.applied.Load().Index > 0 && now-r.heardAt < MissedAfter
+	return r.open > 0 || now-r.heardAt < MissedAfter
 }
+
+// runs is present, but for one that is known to have ended.
+func (r *Reader) runs(now time.Duration) bool { return r.open > 0 || (r.present(now) && !r.left) }
+
+// showsLife is runs, but for one that has stopped reporting. Its call outlasts a machine that was switched off.
+func (r *Reader) showsLife(now time.Duration) bool {
+	return r.runs(now) && (!r.reports || now-r.heardAt < MissedAfter)
+}
+
+// isAmbiguous reports whether its words may be those of two processes that give one instance, or none.
+func (r *Reader) isAmbiguous(now time.Duration) bool {
+	return now < r.ambiguousUntil || (r.who.Instance == 0 && r.open > 1)
+}
+
+// isInside reports whether it reads in the node's own process.
+func (r *Reader) isInside() bool { return r.who.Holder == "" }

@@ -6,48 +6,40 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"tidewater.example/tidewater"
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/base/wake"
-	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
-func TestAwaitMissesAWorkerThatEndedBeforeItReachedItsFirstAddress(t *testing.T) {
+func TestAwaitMissesAStrayThatEndsWithItsStandby(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		client := c.dial()
+		c := newCluster(t, 1)
+		client, own, standby := c.dial(), c.startDepot("own", ""), c.startDepot("standby", "")
 		c.startDispatcher(c.startDepot("steady", "").Reader)
 		time.Sleep(enrolment)
-		c.stop(0)
-		guest := c.startDispatcher(c.subscriber(c.addresses...).Reader)
+		c.must(own.Close())
+		guest := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
 		time.Sleep(enrolment)
+		c.must(standby.Close())
 		guest.stop()
 		c.submit(client, 1, 10)
-		c.must(c.wrongYes(client, 1))
+		c.wantAwait(client, everywhere(1), "[{own silent 0} {standby silent 0}]")
 	})
 }
 
-func TestAStrayThatHasGoneIsMissedInEveryZoneUntilItIsRetired(t *testing.T) {
+func TestAWorkerThatRunsJustAfterARetirementIsMissed(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
-		client, own, standby := c.dial(), c.startDepot("own", "west"), c.startDepot("standby", "east")
-		c.startDispatcher(c.startDepot("steady", "west").Reader)
-		c.must(own.Close())
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		north := c.startDispatcher(depot.Worker("north"))
+		time.Sleep(enrolment)
+		north.stop()
+		c.retire("depot/dispatch")
+		south := c.startDispatcher(depot.Worker("south"))
+		time.Sleep(time.Millisecond)
+		south.stop()
+		time.Sleep(enrolment)
 		c.submit(client, 1, 10)
-		for range 2 {
-			guest := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
-			time.Sleep(enrolment)
-			guest.stop()
-			time.Sleep(2 * enrolment)
-			c.wantAwait(client, arrival(1, "west"), "[{standby guest 0}]")
-			c.retire("standby/dispatch")
-			c.wantAwait(client, arrival(1, "west"), "yes at 1")
-		}
+		c.wantAwait(client, arrival(1, ""), "[{depot unattended 0}]")
 	})
 }
 
@@ -70,33 +62,6 @@ func TestAStrayThatReachesItsFirstAddressNeedsNoOperator(t *testing.T) {
 	}
 }
 
-func TestAStandbyTellsTheKeysOfAWorkerThatReportsNone(t *testing.T) {
-	for keys, want := range map[string]string{"west/": "yes at 1", "w": "yes at 1", "east/": "[{own short 1}]"} {
-		virtual.Run(t, keys, func(t *testing.T) {
-			c := newCluster(t, 1)
-			client, own, standby := c.dial(), c.startDepot("own", ""), c.startDepot("standby", "")
-			west := c.startDispatcher(c.readerAs("ada", own).Keys("west/"))
-			c.submit(client, 1, 10)
-			time.Sleep(enrolment)
-			west.stop()
-
-			worker := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Receiver)
-			call, err := tidewaterv1connect.NewSubscribeServiceClient(worker, "https://"+standby.Addr()).Subscribe(c.ctx,
-				connect.NewRequest(&v1.SubscribeRequest{Keys: []string{keys}, Subscriber: &v1.Subscriber{Name: "dispatch", Instance: 7, Guest: true}}))
-			c.must(err)
-			defer func() { _ = call.Close() }()
-			report := &v1.ReportRequest{Subscriber: &v1.Subscriber{Name: "dispatch", Instance: 7}, NextIndex: 2, Epoch: c.cores[0].Status().GetEpoch()}
-			go func() {
-				for wake.After(c.ctx, time.Second) == nil {
-					_, _ = tidewaterv1connect.NewSubscribeServiceClient(worker, "https://"+own.Addr()).Report(c.ctx, connect.NewRequest(report))
-				}
-			}()
-			time.Sleep(enrolment)
-			c.wantAwait(client, arrival(1, ""), want)
-		})
-	}
-}
-
 func TestAnEarlierRetirementForgetsNoLaterWorker(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
@@ -105,36 +70,14 @@ func TestAnEarlierRetirementForgetsNoLaterWorker(t *testing.T) {
 		c.retire("depot/dispatch")
 		time.Sleep(enrolment)
 		c.stop(0)
-		c.startDispatcher(depot.Keys("north/"))
-		south := c.startDispatcher(depot.Keys("south/"))
+		c.startDispatcher(depot.Worker("north"))
+		south := c.startDispatcher(depot.Worker("south"))
 		time.Sleep(enrolment)
 		south.stop()
 		c.start(0)
 		time.Sleep(2 * enrolment)
 		client := c.dial()
 		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(1, ""), "[{depot short 1}]")
+		c.wantAwait(client, arrival(1, ""), "[{depot unattended 0}]")
 	})
-}
-
-func TestAWorkerThatRunsJustAfterARetirementIsMissed(t *testing.T) {
-	for want, alone := range map[string]bool{"[{depot short 1}]": false, "[{depot unattended 0}]": true} {
-		virtual.Run(t, want, func(t *testing.T) {
-			c := newCluster(t, 1)
-			client, depot := c.dial(), c.startDepot("depot", "")
-			c.startDispatcher(c.startDepot("steady", "").Reader)
-			north := c.startDispatcher(depot.Keys("north/"))
-			if time.Sleep(enrolment); alone {
-				north.stop()
-			}
-			time.Sleep(enrolment)
-			c.retire("depot/dispatch")
-			south := c.startDispatcher(depot.Keys("south/"))
-			time.Sleep(time.Millisecond)
-			south.stop()
-			time.Sleep(enrolment)
-			c.submit(client, 1, 10)
-			c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "dispatch", Timeout: 2 * enrolment}, want)
-		})
-	}
 }

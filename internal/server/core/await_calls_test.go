@@ -22,6 +22,7 @@ import (
 // manner is how a worker calls its receiver.
 type manner struct {
 	instance         uint64
+	worker           string
 	streams, redials bool
 }
 
@@ -39,7 +40,7 @@ func (c *cluster) startWorker(depot *tidewater.Receiver, m manner) *dispatcher {
 		http := transport.HTTPClientUntil(ctx, credentials, c.net, identity.Receiver)
 		return tidewaterv1connect.NewSubscribeServiceClient(http, "https://"+depot.Addr())
 	}
-	service, who, next := dial(), &v1.Subscriber{Name: "dispatch", Instance: m.instance}, uint64(1)
+	service, who, next := dial(), &v1.Subscriber{Name: "dispatch", Instance: m.instance, Worker: m.worker}, uint64(1)
 	apply := func(commands []*v1.Command) {
 		for _, command := range commands {
 			if command.GetIndex() == next && next != d.stuckAt.Load() {
@@ -90,9 +91,7 @@ func TestAwaitTellsALoneWorkerFromTwoThatLookAlike(t *testing.T) {
 				time.Sleep(enrolment)
 				c.submit(client, 1, 10)
 				soon := arrival(1, "")
-				if !m.redials {
-					soon.Timeout = 250 * time.Millisecond
-				}
+				soon.Timeout = 250 * time.Millisecond
 				c.wantAwait(client, soon, "yes at 1")
 
 				second := c.startWorker(depot, m)
@@ -100,58 +99,30 @@ func TestAwaitTellsALoneWorkerFromTwoThatLookAlike(t *testing.T) {
 				time.Sleep(enrolment)
 				c.submit(client, 1, 10)
 				patient := tidewater.Arrival{Index: 2, Name: "dispatch", Timeout: 15 * time.Second}
-				c.wantAwait(client, patient, "[{depot ")
-				second.stop()
-				c.wantAwait(client, patient, "[{depot short 2}]")
+				c.wantAwait(client, patient, "[{depot shared")
 			})
 		})
 	}
 }
 
-func TestAwaitMissesAWorkerWithoutAnInstanceThatIsStuckFromItsStart(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		client, depot := c.dial(), c.startDepot("depot", "")
-		c.submit(client, 1, 10)
-		time.Sleep(enrolment)
-		c.readAs(0, depot, 1)
-		c.readAs(0, depot, 2) // Another goes on from the end of the first one's page.
-		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "dispatch", Timeout: 2 * time.Second}, "[{depot behind 0}]")
-	})
-}
-
 func TestAwaitMissesAFirstWorkerWhoseReceiverRestartsAtOnce(t *testing.T) {
-	loseANewWorkerWithItsReceiver(t, 1, "[{depot unattended 0}]")
-}
-
-func TestAwaitMissesASecondWorkerWhoseReceiverRestartsAtOnce(t *testing.T) {
-	loseANewWorkerWithItsReceiver(t, 2, "[{depot short 1}]")
-}
-
-func loseANewWorkerWithItsReceiver(t *testing.T, workers int, want string) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client, depot := c.dial(), c.startDepot("depot", "")
 		time.Sleep(enrolment)
 		c.startDispatcher(c.startDepot("steady", "").Reader) // The roster rests after this change.
 		time.Sleep(200 * time.Millisecond)
-		for range workers {
-			c.startDispatcher(depot.Reader)
-		}
+		c.startDispatcher(depot.Reader)
 		time.Sleep(10 * time.Millisecond)
 		c.must(depot.Close())
-		depot = c.startDepot("depot", "")
-		for range workers - 1 {
-			c.startDispatcher(depot.Reader)
-		}
+		c.startDepot("depot", "")
 		time.Sleep(10 * time.Millisecond)
 		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(1, ""), want)
-		c.wantAwait(client, arrival(1, ""), want)
+		c.wantAwait(client, arrival(1, ""), "[{depot unattended 0}]")
 	})
 }
 
-func TestAwaitMissesAStuckWorkerWhileItIsCountedAnew(t *testing.T) {
+func TestAwaitMissesAStuckWorkerWhileItIsDeclaredAnew(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client := c.dial()

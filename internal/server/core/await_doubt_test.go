@@ -56,7 +56,7 @@ func TestAwaitMissesTheDepotsThatARestoreHasMadeTheRosterForget(t *testing.T) {
 		client := c.dial()
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(2, ""), "[{joiner silent 0} {known silent 0} {relay silent 0}]")
-		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "despatch"}, tidewater.ErrNotExpected.Error())
+		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "despatch", Declared: true}, tidewater.ErrNotExpected.Error())
 
 		c.retire("joiner")
 		known, relay = c.startDepotWith("known", withDisk, c.net), c.startDepot("relay", "")
@@ -146,9 +146,9 @@ func TestAwaitMissesAHungWorkerAfterItsReceiverRestarts(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
 		client, depot := c.dial(), c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
-		c.startDispatcher(c.readerAs("ada", depot)).stuckAt.Store(2)
+		c.startDispatcher(c.readerAs("ada", depot).Worker("slow")).stuckAt.Store(2)
 		time.Sleep(250 * time.Millisecond)
-		c.startDispatcher(c.readerAs("ada", depot))
+		c.startDispatcher(c.readerAs("ada", depot).Worker("fast"))
 		c.submit(client, 2, 10)
 		time.Sleep(enrolment)
 		for i := range 5 {
@@ -178,8 +178,8 @@ func TestAwaitMissesTheSlowerOfTwoWhoAreBetweenCalls(t *testing.T) {
 			c.must(err)
 		}
 		for _, call := range []func(*v1.Subscriber, uint64){read, report} {
-			call(&v1.Subscriber{Name: "dispatch", Instance: 1}, 2)
-			call(&v1.Subscriber{Name: "dispatch", Instance: 2}, 3)
+			call(&v1.Subscriber{Name: "dispatch", Worker: "a", Instance: 1}, 2)
+			call(&v1.Subscriber{Name: "dispatch", Worker: "b", Instance: 2}, 3)
 			c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch"}, "[{depot behind 1}]")
 		}
 	})

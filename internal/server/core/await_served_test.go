@@ -5,52 +5,27 @@ package core_test
 import (
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 )
-
-func TestADeadWorkerIsMissedBesideOneThatLooksAlike(t *testing.T) {
-	for name, instance := range map[string]uint64{"no instance": 0, "one instance": 7} {
-		for dead, calls := range map[string]int{"the first dies": 1, "the second dies, and the first asks again": 2} {
-			t.Run(name+", "+dead, func(t *testing.T) {
-				virtual.Test(t, func(t *testing.T) {
-					c := newCluster(t, 1)
-					client, depot := c.dial(), c.startDepot("depot", "")
-					c.submit(client, 1, 10)
-					time.Sleep(enrolment)
-					for range calls {
-						c.readAs(instance, depot, 1)
-					}
-					time.Sleep(3 * time.Second)
-					c.startWorker(depot, manner{instance: instance})
-					time.Sleep(enrolment)
-					c.wantAwait(client, arrival(1, ""), "[{depot short 1}]")
-				})
-			})
-		}
-	}
-}
 
 func TestAwaitMissesAWorkerThatWasStuckWhenAnotherBegan(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client, depot := c.dial(), c.startDepot("depot", "")
 		c.submit(client, 1, 10)
-		first := c.startWorker(depot, manner{instance: 1, streams: true})
+		first := c.startWorker(depot, manner{worker: "a", instance: 1, streams: true})
 		time.Sleep(enrolment)
 		first.hangs.Store(true)
 		time.Sleep(time.Second)
 		c.submit(client, 1, 10)
-		c.startWorker(depot, manner{instance: 2, streams: true})
-		c.wantAwait(client, arrival(2, ""), "[{depot behind 1}]")
+		c.startWorker(depot, manner{worker: "b", instance: 2, streams: true})
+		c.wantAwait(client, arrival(2, ""), "[{depot unattended 1}]")
 		first.stop()
-		c.wantAwait(client, arrival(2, ""), "[{depot short 2}]")
+		c.wantAwait(client, arrival(2, ""), "[{depot unattended 1}]")
 	})
 }
 
@@ -60,14 +35,14 @@ func TestAwaitCountsAWorkerWithOtherCredentials(t *testing.T) {
 		client, depot := c.dial(), c.startDepot("depot", "")
 		c.startDispatcher(c.readerAs("ada", depot))
 		time.Sleep(enrolment)
-		other := c.startDispatcher(c.readerAs("bob", depot))
+		other := c.startDispatcher(c.readerAs("bob", depot).Worker("other"))
 		other.stuckAt.Store(2)
 		c.submit(client, 2, 10)
 		c.wantAwait(client, arrival(1, ""), "yes at 1")
 		c.wantAwait(client, arrival(2, ""), "[{depot behind 1}]")
 		other.stop()
 		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(3, ""), "[{depot short 3}]")
+		c.wantAwait(client, arrival(3, ""), "[{depot unattended 2}]")
 	})
 }
 
@@ -117,49 +92,6 @@ func TestAwaitCountsAWorkerBesideManyOfAnotherName(t *testing.T) {
 	})
 }
 
-func TestADepotWithoutRoomForANamePreventsAYes(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		client := c.dial()
-		c.startDispatcher(c.startDepot("steady", "").Reader)
-		c.submit(client, 1, 10)
-		time.Sleep(enrolment)
-		expect := func(names ...string) error {
-			return c.operator().ChangeRoster(c.ctx, c.addresses, &v1.ChangeRosterRequest{Expect: names})[0].Err
-		}
-		var jobs []string
-		for i := range facts.MaxSubscriptions {
-			jobs = append(jobs, fmt.Sprint("depot/job-", i))
-		}
-		c.must(expect(jobs...))
-		if err := expect("steady/maps", "depot/dispatch"); !strings.Contains(fmt.Sprint(err), "over 128 subscriptions") {
-			t.Errorf("expecting one more gives %v", err)
-		}
-		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "maps"}, tidewater.ErrNotExpected.Error())
-		c.wantAwait(client, arrival(1, ""), "[{depot crowded 0}]")
-		c.retire(jobs[0])
-		c.wantAwait(client, arrival(1, ""), "yes at 1")
-	})
-}
-
-func TestWorkersInsideAReceiverAreCountedAnew(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		client, depot := c.dial(), c.startDepot("depot", "")
-		c.startDispatcher(depot.Reader)
-		second, third := c.startDispatcher(depot.Reader), c.startDispatcher(depot.Reader)
-		c.submit(client, 1, 10)
-		time.Sleep(enrolment)
-		third.stop()
-		c.retire("depot/dispatch")
-		time.Sleep(enrolment)
-		c.wantAwait(client, arrival(1, ""), "yes at 1")
-		second.stop()
-		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(2, ""), "[{depot short 2}]")
-	})
-}
-
 func TestANameThatRunsNeverLeavesTheRoster(t *testing.T) {
 	for _, retired := range []string{"depot/dispatch", "depot"} {
 		t.Run(retired, func(t *testing.T) {
@@ -168,14 +100,13 @@ func TestANameThatRunsNeverLeavesTheRoster(t *testing.T) {
 				client, depot := c.dial(), c.startDepot("depot", "")
 				c.startDispatcher(c.startDepot("steady", "").Reader)
 				c.startDispatcher(c.readerAs("ada", depot))
-				c.startWorker(depot, manner{instance: 7})
 				time.Sleep(enrolment)
 				c.retire(retired)
 				c.must(depot.Close())
 				c.submit(client, 1, 10)
 				c.wantAwait(client, arrival(1, ""), "[{depot silent 0}]")
-				c.startDispatcher(c.readerAs("ada", c.startDepot("depot", "")))
-				c.wantAwait(client, arrival(1, ""), "[{depot short 1}]")
+				c.startDepot("depot", "")
+				c.wantAwait(client, arrival(1, ""), "[{depot unattended 0}]")
 			})
 		})
 	}
@@ -220,7 +151,7 @@ func TestADataFolderRecallsWorkersForItsOwnDepotAlone(t *testing.T) {
 		c.startDispatcher(c.startDepotWith("depot", withDisk, c.net).Reader)
 		client := c.dial()
 		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(1, ""), "[{depot short 1}]")
+		c.wantAwait(client, arrival(1, ""), "[{depot shared 1}]")
 	})
 }
 

@@ -68,8 +68,14 @@ func (c *cluster) startNamed(name string, from tidewater.Reader) *dispatcher {
 	return d
 }
 
+// arrival awaits the declared workers.
 func arrival(index uint64, zone string) tidewater.Arrival {
-	return tidewater.Arrival{Index: index, Name: "dispatch", Zone: zone, Timeout: 6 * time.Second}
+	return tidewater.Arrival{Index: index, Name: "dispatch", Zone: zone, Timeout: 6 * time.Second, Declared: true}
+}
+
+// everywhere awaits every depot.
+func everywhere(index uint64) tidewater.Arrival {
+	return tidewater.Arrival{Index: index, Name: "dispatch", Timeout: 6 * time.Second}
 }
 
 // wantAwait compares the start of "yes at N", of the stragglers, or of the error.
@@ -108,10 +114,10 @@ func TestAwaitAnswersSoonAfterTheLastDepotOrNamesIt(t *testing.T) {
 		c.wantAwait(client, arrival(1, ""), "yes at 3")
 		c.wantAwait(client, arrival(2, "west"), "yes at 2")
 		c.wantAwait(client, arrival(3, ""), "[{east-1 behind 1} {west-2 behind 2}]")
-		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "dispatch"}, "yes at 3")
-		c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch"}, "[{east-1 behind 1}]")
+		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "dispatch", Declared: true}, "yes at 3")
+		c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch", Declared: true}, "[{east-1 behind 1}]")
 		c.wantAwait(client, arrival(1, "West"), tidewater.ErrNotExpected.Error())
-		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "despatch"}, tidewater.ErrNotExpected.Error())
+		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "despatch", Declared: true}, tidewater.ErrNotExpected.Error())
 		c.wantAwait(client, tidewater.Arrival{Index: 1}, "name of a subscription")
 		c.wantAwait(client, arrival(0, ""), "no command can have")
 
@@ -201,12 +207,12 @@ func TestAwaitTakesNoOtherHoldersWord(t *testing.T) {
 		own.stop()
 		c.submit(client, 1, 10)
 		other := c.startDispatcher(c.readerAs("bob", depot))
-		c.wantAwait(client, arrival(2, ""), "[{depot unattended 1}]")
+		c.wantAwait(client, arrival(2, ""), "[{depot shared 1}]")
 
 		other.stop()
 		c.must(depot.Close())
 		c.startDispatcher(c.readerAs("bob", c.startDepot("depot", "")))
-		c.wantAwait(client, arrival(2, ""), "[{depot unattended 0}]")
+		c.wantAwait(client, arrival(2, ""), "[{depot shared 0}]")
 		c.retire("depot/dispatch")
 		time.Sleep(2 * enrolment)
 		c.wantAwait(client, arrival(2, ""), "yes at 1")

@@ -4,6 +4,9 @@ package core_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
@@ -31,18 +35,41 @@ func (c *cluster) readAs(instance uint64, depot *tidewater.Receiver, next uint64
 	c.must(err)
 }
 
-func TestAwaitMissesTheSlowerOfTwoWorkersWithoutAnInstance(t *testing.T) {
+func TestAwaitCountsADepotThatHasNeverRunTheNameUntilItIsExcused(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
+		client, relay := c.dial(), c.startDepot("relay", "")
+		c.startDispatcher(c.startDepot("depot", "").Reader)
+		c.expect("unbuilt")
+		c.submit(client, 1, 10)
+		c.wantAwait(client, everywhere(1), "[{relay absent 0} {unbuilt silent 0}]")
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+		slip := &v1.ChangeRosterRequest{Retire: []string{"relay/despatch"}}
+		if err := c.operator().ChangeRoster(c.ctx, c.addresses, slip)[0].Err; !strings.Contains(fmt.Sprint(err), "not in the roster") {
+			t.Errorf("an excuse from a name that nobody has gives %v", err)
+		}
+		c.retire("relay/dispatch")
+		c.retire("unbuilt/dispatch")
+		c.wantAwait(client, everywhere(1), "yes at 1")
+
+		c.startDispatcher(relay.Reader).stuckAt.Store(2)
+		c.submit(client, 1, 10)
+		c.wantAwait(client, everywhere(2), "[{relay behind 1}]")
+	})
+}
+
+func TestAYesComesWithinASecondOfANewWorkersStart(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
 		client, depot := c.dial(), c.startDepot("depot", "")
-		c.submit(client, 3, 10)
+		c.submit(client, 1, 10)
 		time.Sleep(enrolment)
-		c.readAs(0, depot, 2)
-		c.readAs(0, depot, 3)
-		c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch", Timeout: time.Second}, "[{depot behind 1}]")
-		c.wantAwait(client, arrival(2, ""), "[{depot ")
-		c.readAs(7, depot, 3)
-		c.wantAwait(client, arrival(2, ""), "[{depot short 2}]")
+		for i := range 12 {
+			from := []tidewater.Reader{depot.Reader, c.readerAs("ada", depot), c.subscriber(c.addresses[0]).Reader}[i%3]
+			c.startDispatcher(from.Worker(fmt.Sprint("w", i)))
+			time.Sleep(100 * time.Millisecond)
+			c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "dispatch", Timeout: 900 * time.Millisecond}, "yes")
+		}
 	})
 }
 
@@ -50,27 +77,149 @@ func TestAwaitMissesAWorkerThatHasEndedBesideAnother(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client, depot := c.dial(), c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
-		c.startDispatcher(c.readerAs("ada", depot))
-		second := c.startDispatcher(c.readerAs("ada", depot))
+		c.startDispatcher(c.readerAs("ada", depot).Worker("first"))
+		second := c.startDispatcher(c.readerAs("ada", depot).Worker("second"))
 		c.submit(client, 1, 10)
 		time.Sleep(enrolment)
 		second.stop()
 		c.submit(client, 1, 10)
-		c.wantAwait(client, tidewater.Arrival{Index: 2, Name: "dispatch", Timeout: time.Second}, "[{depot behind 1}]")
-		c.wantAwait(client, arrival(2, ""), "[{depot short 2}]")
+		c.wantAwait(client, arrival(2, ""), "[{depot unattended 1}]")
 
-		c.must(depot.Close())
+		c.must(depot.Close()) // It has no disk.
 		depot = c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
-		c.wantAwait(client, arrival(2, ""), "[{depot short 2}]")
-		second = c.startDispatcher(c.readerAs("ada", depot))
+		c.wantAwait(client, arrival(2, ""), "[{depot unattended 0}]")
+		second = c.startDispatcher(c.readerAs("ada", depot).Worker("second"))
 		c.wantAwait(client, arrival(2, ""), "yes at 1")
 
 		second.stop()
 		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(3, ""), "[{depot short 3}]")
-		c.retire("depot/dispatch")
-		time.Sleep(2 * enrolment)
+		c.wantAwait(client, arrival(3, ""), "[{depot unattended 2}]")
+		c.retire("depot/dispatch/second")
 		c.wantAwait(client, arrival(3, ""), "yes at 1")
+		c.expect("depot/dispatch/third")
+		c.wantAwait(client, arrival(3, ""), "[{depot unattended")
+	})
+}
+
+func TestWorkersWithoutIDsGetANoUntilTheyHaveThem(t *testing.T) {
+	for _, where := range []string{"inside", "remote", "at a core"} {
+		virtual.Run(t, where, func(t *testing.T) {
+			c := newCluster(t, 1)
+			client, depot, node := c.dial(), c.startDepot("depot", ""), "depot"
+			from := map[string]tidewater.Reader{"inside": depot.Reader, "remote": c.readerAs("ada", depot), "at a core": c.subscriber(c.addresses[0]).Reader}[where]
+			if where == "at a core" {
+				node = c.cores[0].Status().GetName()
+			}
+			first, second := c.startDispatcher(from), c.startDispatcher(from)
+			c.submit(client, 1, 10)
+			time.Sleep(enrolment)
+			c.wantAwait(client, arrival(1, ""), "[{"+node+" shared 1}]")
+			second.stop()
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(2, ""), "[{"+node+" shared 2}]")
+			if depotState, coreState := depot.Status().GetState(), c.cores[0].Status().GetState(); depotState != "unattended" && coreState != "unattended" {
+				t.Errorf("the depot is %s, and the core %s", depotState, coreState)
+			}
+
+			first.stop()
+			c.startDispatcher(from.Worker("first"))
+			second = c.startDispatcher(from.Worker("second"))
+			c.retire(node + "/dispatch")
+			c.wantAwait(client, arrival(2, ""), "yes at 1")
+			second.stop()
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(3, ""), "[{"+node+" unattended 2}]")
+		})
+	}
+}
+
+func TestALaterProcessUnderAnIDEndsTheEarlier(t *testing.T) {
+	for _, where := range []string{"inside", "remote", "at a standby"} {
+		virtual.Run(t, where, func(t *testing.T) {
+			c := newCluster(t, 1)
+			client, depot := c.dial(), c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
+			from := depot.Reader
+			if where != "inside" {
+				from = c.subscriber(depot.Addr(), c.addresses[0]).Reader
+			}
+			ended := make(chan error, 1)
+			go func() {
+				for _, err := range from.Named("dispatch").Worker("w").Subscribe(c.ctx, tidewater.From(1)) {
+					if err != nil {
+						ended <- err
+					}
+				}
+			}()
+			time.Sleep(enrolment)
+			if where == "at a standby" {
+				c.must(depot.Close())
+				time.Sleep(enrolment)
+				c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
+				time.Sleep(enrolment)
+			}
+			c.startDispatcher(from.Worker("w"))
+			select {
+			case err := <-ended:
+				if !errors.Is(err, tidewater.ErrReplaced) {
+					t.Errorf("the earlier ends with %v", err)
+				}
+			case <-time.After(time.Second):
+				t.Error("the earlier reads on")
+			}
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(1, ""), "yes at 1")
+		})
+	}
+}
+
+func TestADepotWithoutRoomForAWorkerPreventsAYes(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.submit(client, 1, 10)
+		expect := func(names ...string) error {
+			return c.operator().ChangeRoster(c.ctx, c.addresses, &v1.ChangeRosterRequest{Expect: names})[0].Err
+		}
+		var jobs []string
+		for i := range facts.MaxSubscriptions {
+			jobs = append(jobs, fmt.Sprint("depot/job-", i))
+		}
+		c.must(expect(jobs...))
+		if err := expect("steady/maps", "depot/dispatch"); !strings.Contains(fmt.Sprint(err), "over 128 subscriptions") {
+			t.Errorf("expecting one more gives %v", err)
+		}
+		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "maps", Declared: true}, tidewater.ErrNotExpected.Error())
+		time.Sleep(enrolment)
+		c.startDispatcher(depot.Reader)
+		c.wantAwait(client, arrival(1, ""), "[{depot crowded 1}]")
+		c.retire(jobs[0])
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+	})
+}
+
+func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.submit(client, 1, 10)
+		time.Sleep(enrolment)
+		c.readAs(7, depot, 1)
+		c.startWorker(depot, manner{instance: 7}) // It tries again at once, on a new connection.
+		time.Sleep(enrolment)
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+	})
+}
+
+func TestAwaitCountsAWorkerThatGoesOnAfterHalfAPageOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.submit(client, 2, 10)
+		time.Sleep(enrolment)
+		for next := range uint64(3) {
+			c.readAs(7, depot, next+1) // It takes one command of each page.
+		}
+		c.wantAwait(client, arrival(2, ""), "yes at 1")
 	})
 }
 
@@ -79,7 +228,6 @@ func TestAwaitTakesARestartedWorkerForTheSameOne(t *testing.T) {
 		c := newCluster(t, 1)
 		client := c.dial()
 		inside, streamed, polled := c.startDepot("inside", ""), c.startDepot("streamed", ""), c.startDepot("polled", "")
-		c.startDispatcher(c.readerAs("ada", streamed))
 		time.Sleep(enrolment)
 		for index := uint64(1); index <= 4; index++ {
 			own, remote := c.startDispatcher(inside.Reader), c.startDispatcher(c.readerAs("ada", streamed))

@@ -88,10 +88,12 @@ export const causes = {
   history: "it has applied commands that were undone",
   hung: "the receiver or its machine hung",
   silent: "no report from the receiver",
+  unattended: "an application has not come back",
 };
 
 // cause says in a few words why a subscription is late.
 export function cause(progress) {
+  if (progress.short) return "several processes have run as this worker";
   if (progress.unresponsive) return "application has stopped answering";
   if (!progress.subscribers) return "application has gone";
   return causes[progress.cause] ?? "";

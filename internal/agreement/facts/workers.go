@@ -1,0 +1,25 @@
+package facts
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Declared returns a node's workers in order, each as NAME or NAME/ID. These are among its Subscriptions.
+// A name is expected wherever one of its ids is. It is a worker beside those only if one without an id has run.
+func (m Member) Declared() []string {
+	workers := map[string]bool{}
+	for key, g := range m.Subscriptions {
+		if g.Expected() {
+			workers[key] = true
+		}
+	}
+	for key := range workers {
+		name, _, hasID := strings.Cut(key, "/")
+		if _, held := m.Holders[name]; hasID && !held && m.Workers[name] == 0 {
+			delete(workers, name)
+		}
+	}
+	return slices.Sorted(maps.Keys(workers))
+}

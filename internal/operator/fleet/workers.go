@@ -1,0 +1,159 @@
+package fleet
+
+// A worker is declared by the core that its receiver reports to, and stays so until an operator retires it.
+// That core's polls tell the receiver what the roster has, so that it misses the same workers.
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/network/identity"
+)
+
+const (
+	// sharedPerMotion fit facts.MaxMotionBytes, with names of any length.
+	sharedPerMotion = 192
+	// maxProcesses bounds how often a receiver can make the roster raise those of a worker.
+	maxProcesses = 512
+)
+
+// declare adds to some changes what the roster lacks of a node or a worker. An id needs its name, which says that the
+// depot counts. Without that, a core that knows no ids would take the depot for one that does not.
+func declare(roster facts.Roster, changes generations, node, worker string) {
+	name, _, _ := strings.Cut(worker, "/")
+	for _, key := range []string{keyOf(node, name), keyOf(node, worker)} {
+		g := roster.Of(key) | 1
+		if roster.IsNews(key, g) {
+			changes[key] = g
+		} else if g != roster.Of(key) { // there is no room
+			return
+		}
+	}
+}
+
+// listed returns the workers that a report shows its receiver to miss.
+func listed(report *v1.Sighting) map[string]*v1.Progress {
+	workers := map[string]*v1.Progress{}
+	for _, p := range report.GetStatus().GetProgress() {
+		if p.GetName() != "" && !p.GetGuest() {
+			workers[p.GetName()] = p
+		}
+	}
+	return workers
+}
+
+// isOutdated reports whether a receiver has yet to hear that a worker was retired.
+func isOutdated(report *v1.Sighting, worker string, onRecord facts.Generation) bool {
+	known := facts.Generation(report.GetGenerations()[worker])
+	return known != 0 && known < onRecord
+}
+
+// noteWorkers takes those of the last report. It needs the view's mutex.
+func (src *source) noteWorkers(roster facts.Roster) {
+	receiver, announced := src.last.GetStatus().GetName(), generations{}
+	workers := listed(src.last)
+	for _, worker := range src.last.GetNewWorkers() {
+		if workers[worker] != nil {
+			announced[worker] = cmp.Or(src.announced[worker], roster.Of(keyOf(receiver, worker))|1)
+		}
+	}
+	src.announced = announced
+	// A report that is on its way may be the last of a depot that has closed. The next shows that it runs.
+	own := roster.Of(keyOf(receiver, ""))
+	if !own.Retired() || src.generation == own {
+		declare(roster, src.unrecorded, receiver, "")
+	}
+	src.generation = own
+	for worker := range workers {
+		retired := src.mustForget(worker, roster.Of(keyOf(receiver, worker)))
+		if !retired && validEntry(receiver, worker) && len(src.unrecorded) <= facts.MaxSubscriptions {
+			declare(roster, src.unrecorded, receiver, worker)
+		}
+	}
+}
+
+// mustForget reports whether a worker's generation on record is a retirement that came after the receiver had told of it.
+func (src *source) mustForget(worker string, onRecord facts.Generation) bool {
+	return onRecord.Retired() && !src.recallsMore && src.announced[worker] < onRecord
+}
+
+// pollFor returns what the roster has of a receiver, and its last report does not show. It needs the view's mutex.
+func (src *source) pollFor(m facts.Member) *v1.Poll {
+	report, workers := src.last, listed(src.last)
+	poll := &v1.Poll{Rolls: map[string]*v1.Roll{}, Holders: holdersToTell(m, report.GetStatus())}
+	for worker, g := range m.Subscriptions {
+		known := report.GetGenerations()[worker]
+		switch {
+		case g.Expected() && (known != uint64(g) || lacksSharing(m, report, worker)):
+			poll.Rolls[worker] = &v1.Roll{Generation: uint64(g), Processes: m.Workers[worker]}
+		case (known != 0 || workers[worker] != nil) && src.mustForget(worker, g):
+			poll.Forget = append(poll.Forget, worker)
+			delete(src.announced, worker) // so any later use is a new one
+		}
+	}
+	return poll
+}
+
+// lacksSharing reports whether the roster has more processes of a worker than the receiver knew of when it made a report.
+func lacksSharing(m facts.Member, report *v1.Sighting, worker string) bool {
+	return max(report.GetProcesses()[worker], 1) < m.Workers[worker]
+}
+
+// lacksDetails reports whether a report may have a holder or a sharing that the roster lacks.
+func lacksDetails(m facts.Member, report *v1.Sighting) bool {
+	for worker, p := range listed(report) {
+		_, held := m.Holders[worker]
+		if (!held && p.GetNextIndex() > 0) || report.GetProcesses()[worker] > m.Workers[worker] {
+			return true
+		}
+	}
+	return false
+}
+
+// doubtPlaces has a report claim no place for a worker of which the receiver knows less than the roster, as after a
+// restart without a data folder.
+func doubtPlaces(m facts.Member, report *v1.Sighting) {
+	for worker, p := range listed(report) {
+		holder, held := m.Holders[worker]
+		if lacksSharing(m, report, worker) || (held && holder != identity.FoldName(p.GetHolder())) {
+			p.NeededIndex = new(uint64(0))
+		}
+	}
+}
+
+// unrecordedSharing returns what the roster lacks of shared workers, also of those that are about to be enrolled.
+// It needs the mutex.
+func (v *View) unrecordedSharing(roster facts.Roster, enrolling generations) map[string]facts.Crew {
+	shared := map[string]facts.Crew{}
+	for src := range v.eachSource {
+		for worker, processes := range src.last.GetProcesses() {
+			key := keyOf(src.last.GetStatus().GetName(), worker)
+			g := max(facts.Generation(src.last.GetGenerations()[worker]), src.announced[worker])
+			crew := facts.Crew{Generation: g, Workers: min(processes, maxProcesses)}
+			if processes > 1 && (roster.Lacks(key, crew) || (g.Expected() && g == enrolling[key])) {
+				shared[key] = crew
+			}
+		}
+	}
+	return shared
+}
+
+// recordShared must follow the enrolment of the workers that the same reports showed.
+func (v *View) recordShared(ctx context.Context, shared map[string]facts.Crew) error {
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(shared)), sharedPerMotion) {
+		motion := facts.Staff{Crews: map[string]facts.Crew{}}
+		for _, key := range keys {
+			motion.Crews[key] = shared[key]
+		}
+		err := v.config.Decide(ctx, motion)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

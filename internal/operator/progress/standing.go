@@ -1,0 +1,54 @@
+package progress
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+)
+
+// Standing returns how far the slowest worker of a name has got, and for which workers that speaks.
+// The cores compare those with the roster, so the board need not know of all.
+func (b *Board) Standing(name string) *v1.Standing {
+	now := b.lock()
+	defer b.mu.Unlock()
+	type place struct {
+		Position
+		gone bool
+	}
+	var places []place
+	s := &v1.Standing{Holders: map[string]string{}}
+	for _, w := range b.workersOf(now, name) {
+		s.Processes, s.Unlisted = max(s.GetProcesses(), w.Processes, 1), s.GetUnlisted() || !w.listed
+		if w.Held {
+			s.Holders[w.id] = w.Holder
+		}
+		before := len(places)
+		for r := range w.ownProcesses {
+			places = append(places, place{r.withEpoch(r.applied.Load()), !r.showsLife(now)})
+			s.Present = s.GetPresent() || r.showsLife(now)
+			s.Anonymous = s.GetAnonymous() || r.isAmbiguous(now)
+		}
+		if len(places) == before {
+			places = append(places, place{gone: true})
+		}
+	}
+	for _, r := range b.readers {
+		if r.who.Name == name && r.who.isUndeclared() {
+			s.Present, s.Unlisted = true, true
+			places = append(places, place{Position: r.withEpoch(r.applied.Load())})
+		}
+	}
+	if len(places) == 0 {
+		return s
+	}
+	slowest := slices.MinFunc(places, func(a, b place) int { return cmp.Compare(a.Index, b.Index) })
+	s.NextIndex, s.Epoch, s.Holder = slowest.Index, slowest.Epoch, s.GetHolders()[""]
+	for _, p := range places {
+		s.Gone = s.GetGone() || (p.gone && p.Index == slowest.Index)
+		if p.Epoch != slowest.Epoch {
+			s.Epoch = 0 // One that seems further on may be in another history.
+		}
+	}
+	return s
+}
