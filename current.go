@@ -67,6 +67,7 @@ func positionAfter(last current.Index, err error) (Position, error) {
 //	Name    string        // of the subscription, as given to [Reader.Named]
 //	Zone    string        // only depots in this zone count; empty is all
 //	Timeout time.Duration // up to an hour; with 0, each depot is only asked
+//	Declared bool         // only depots with a declared worker of the name count
 type Arrival = current.Arrival
 
 // StragglersError ends an Await at its timeout. Its field Stragglers lists the depots that it still waited for.
@@ -79,12 +80,11 @@ type StragglersError = current.StragglersError
 //	Applied uint64 // the last index that it says it has applied, or 0
 type Straggler = current.Straggler
 
-// ErrNotExpected ends an Await for a name or a zone that no depot has.
+// ErrNotExpected ends an Await for which no depot counts.
 var ErrNotExpected = current.ErrNotExpected
 
-// Await waits until a named subscription has applied a command at every depot that is expected to
-// have it, and returns at how many it has. A depot is expected from when it first runs the subscription
-// until an operator retires that, also while it is down.
+// Await waits until a named subscription has applied a command at every depot on the roster, and returns at how many
+// it has. A depot counts also while it is down, and if it has never run the subscription, unless an operator has excused it.
 //
 // Await fails with a [*StragglersError], with [ErrNotExpected], with an [*EpochError] if the command
 // was undone, or with the error of ctx. It needs a majority of the cores.

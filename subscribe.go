@@ -124,8 +124,9 @@ type Reader struct {
 	readIndex current.ReadFunc
 	cluster   string // its id
 	// board is nil unless the receiver is in this process.
-	board *progress.Board
-	name  *string // nil for none
+	board  *progress.Board
+	name   *string // nil for none
+	worker *string // nil for no id
 	// The snapshots of application go to restore when use says so.
 	application *string // nil for the unnamed line
 	snapshots   subscribe.Snapshots
@@ -215,7 +216,7 @@ func (r Reader) batches(ctx context.Context, from Position, copyData bool) iter.
 func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		from := r.withKeptEpoch(from) // zero once a command is applied
-		subscription, err := r.open(ctx, from)
+		subscription, err := r.open(from)
 		if err != nil {
 			yield(Update{}, err)
 			return

@@ -102,7 +102,11 @@ func (r *rig) startDepot(name string, cores []string) error {
 	}
 	board := progress.NewBoard()
 	who := progress.Subscriber{Name: subscription, Instance: 1}
-	r.applications = append(r.applications, board.Open(who, progress.Position{Index: 1}))
+	application, err := board.Open(who, progress.Position{Index: 1})
+	if err != nil {
+		return err
+	}
+	r.applications = append(r.applications, application)
 	n.Describe(func(s *v1.NodeStatus) { board.Describe(s, progress.Stream{}) })
 	fleet.StartReporter(n, cores, board, func([]string) {})
 	return nil

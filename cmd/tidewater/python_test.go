@@ -41,7 +41,7 @@ func TestPythonClientOutlastsACoreAndAReceiver(t *testing.T) {
 	}
 	succeeds(t, "", "submit", "--dir", d.dir, "--key", "east/2", "other")
 	prints("", "depot", "west/", "--current") // which is no worker
-	fails(t, "no depot is expected", "", "await", "--dir", d.dir, "--index", "1", "--name", "gates", "--timeout", "1m")
+	fails(t, "no depot is expected", "", "await", "--declared", "--dir", d.dir, "--index", "1", "--name", "gates", "--timeout", "1m")
 
 	succeeds(t, "", "expect", "--dir", d.dir, "receiver-1/gates")
 	depot := example(d.dir, "depot", "west/")

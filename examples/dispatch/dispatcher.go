@@ -51,7 +51,8 @@ func dispatch(ctx context.Context, cores []string, file string) error {
 	if err != nil {
 		return err
 	}
-	arrival := tidewater.Arrival{Index: end.Index - 1, Epoch: end.Epoch, Name: subscription, Zone: *zone, Timeout: *timeout}
+	// Receivers that only relay are left out. Without Declared, each would have to be excused.
+	arrival := tidewater.Arrival{Index: end.Index - 1, Epoch: end.Epoch, Name: subscription, Zone: *zone, Timeout: *timeout, Declared: true}
 	depots, err := client.Await(ctx, arrival)
 	if err != nil {
 		return err

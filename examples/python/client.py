@@ -106,9 +106,11 @@ class Cores(Nodes):
         # Only cores hold this name, so no receiver can acknowledge a command in their place.
         super().__init__(credentials, addresses, "core.tidewater.internal")
 
-    def await_applied(self, index: int, name: str, zone: str = "", seconds: int = 10) -> current_pb2.AwaitResponse:
+    def await_applied(
+        self, index: int, name: str, zone: str = "", seconds: int = 10, declared: bool = False
+    ) -> current_pb2.AwaitResponse:
         """Waits until a named subscription has applied an index at every depot, or else returns the stragglers."""
-        request = current_pb2.AwaitRequest(index=index, name=name, zone=zone, timeout_ms=1000 * seconds)
+        request = current_pb2.AwaitRequest(index=index, name=name, zone=zone, timeout_ms=1000 * seconds, declared=declared)
         response: current_pb2.AwaitResponse
         response = self.call(lambda core: AwaitServiceStub(core).Await(request, seconds + CALL_SECONDS))
         return response
@@ -178,10 +180,12 @@ class Reporter:
         self._thread = ThreadPoolExecutor(max_workers=1)
         self._last: Future[object] | None = None
 
-    def report(self, who: subscribe_pb2.Subscriber, keys: Sequence[str], at: Position) -> None:
-        if self._last is not None:
-            self._last.cancel()  # unless it is on its way
-        progress = subscribe_pb2.ReportRequest(subscriber=who, keys=keys or [""], next_index=at.index, epoch=at.epoch)
+    def report(self, who: subscribe_pb2.Subscriber, at: Position) -> None:
+        if self._last is not None and not self._last.cancel() and self._last.done():
+            error = self._last.exception()
+            if who.worker and isinstance(error, grpc.RpcError) and error.code() == grpc.StatusCode.ABORTED:
+                raise error  # a later process has the worker's id
+        progress = subscribe_pb2.ReportRequest(subscriber=who, next_index=at.index, epoch=at.epoch)
         self._last = self._thread.submit(self._stub.Report, progress, CALL_SECONDS)  # the next makes up for a failure
 
 
@@ -193,14 +197,14 @@ class Receivers(Nodes):
         self._own = self.channels[0]
 
     def subscribe(
-        self, name: str, keys: Sequence[str] = (), at: Position = Position()
+        self, name: str, keys: Sequence[str] = (), at: Position = Position(), worker: str = ""
     ) -> Iterator[tuple[Sequence[subscribe_pb2.Command], Position]]:
         """Yields the commands under some prefixes, or all, and the position after them, without end.
 
         It yields no commands where the position has only passed others, or has a new epoch. For status and await,
-        they count as applied when the loop goes on.
+        they count as applied when the loop goes on. Each of a depot's several workers of one name gives its own id.
         """
-        own = subscribe_pb2.Subscriber(name=name, instance=secrets.randbits(64))
+        own = subscribe_pb2.Subscriber(name=name, worker=worker, instance=secrets.randbits(64))
         reporters = {node: Reporter(node) for node in self.channels}
         stalls = 0  # at this position
         while True:
@@ -226,11 +230,11 @@ class Receivers(Nodes):
                         stalls = 0 if index > at.index else stalls
                         at = Position(index, response.epoch, response.proof)
                         yield response.commands, at
-                    reporters[self._own].report(own, keys, at)
+                    reporters[self._own].report(own, at)
                     if node is not self._own:
-                        reporters[node].report(request.subscriber, keys, at)
+                        reporters[node].report(request.subscriber, at)
             except grpc.RpcError as error:
-                if error.code() not in PASSING:
+                if error.code() not in PASSING or (worker and error.code() == grpc.StatusCode.ABORTED):
                     raise
             finally:
                 responses.cancel()

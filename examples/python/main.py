@@ -59,7 +59,7 @@ def dispatch(cores: Cores, folder: Path, key: str, orders: Sequence[str]) -> Non
         print(session.submit(key, order.encode()), flush=True)
         store_committed(session, receipts, key, orders)
     # An earlier run may have committed the last order. A read index is no less than its index.
-    arrival = cores.await_applied(cores.read_index().index - 1, NAME, seconds=30)
+    arrival = cores.await_applied(cores.read_index().index - 1, NAME, seconds=30, declared=True)
     if not arrival.applied:
         sys.exit("\n".join(f"{straggler.receiver} is {straggler.reason}" for straggler in arrival.stragglers))
     print("depots that have applied it:", arrival.expected)

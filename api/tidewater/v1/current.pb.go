@@ -248,7 +248,9 @@ type AwaitRequest struct {
 	// How long to wait, up to an hour. With 0 it only asks each receiver.
 	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The command's epoch. 0 means the command that has the index now.
-	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Only receivers with a declared worker of the name count.
+	Declared      bool `protobuf:"varint,6,opt,name=declared,proto3" json:"declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *AwaitRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *AwaitRequest) GetDeclared() bool {
+	if x != nil {
+		return x.Declared
+	}
+	return false
+}
+
 type AwaitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether all have applied the index.
@@ -325,7 +334,9 @@ type AwaitResponse struct {
 	// How many receivers are expected to.
 	Expected uint32 `protobuf:"varint,2,opt,name=expected,proto3" json:"expected,omitempty"`
 	// Those that have not, by name.
-	Stragglers    []*Straggler `protobuf:"bytes,3,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
+	Stragglers []*Straggler `protobuf:"bytes,3,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
+	// Whether receivers without a declared worker have counted too. A core of v0.5.0 leaves them out.
+	WholeRoster   bool `protobuf:"varint,4,opt,name=whole_roster,json=wholeRoster,proto3" json:"whole_roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,11 +392,18 @@ func (x *AwaitResponse) GetStragglers() []*Straggler {
 	return nil
 }
 
+func (x *AwaitResponse) GetWholeRoster() bool {
+	if x != nil {
+		return x.WholeRoster
+	}
+	return false
+}
+
 // Straggler is a receiver whose application is not known to have applied an index.
 type Straggler struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Receiver string                 `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
-	// "behind", "silent", "unattended", "short", "anonymous", "crowded", "guest", "unknown", "diverged" or "foreign", as in docs/current.md.
+	// "behind", "silent", "unattended", "absent", "unrecorded", "shared", "crowded", "unknown" or "diverged", as in docs/current.md.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The last index that it says it has applied, or 0.
 	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
@@ -446,7 +464,7 @@ func (x *Straggler) GetAppliedIndex() uint64 {
 
 type StandingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in AwaitRequest. The index 0 asks who runs.
+	// As in AwaitRequest.
 	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -571,20 +589,22 @@ const file_tidewater_v1_current_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x06 \x01(\x04R\tlastEpoch\x12\x16\n" +
 	"\x06signed\x18\x0e \x01(\fR\x06signed\x12\x1c\n" +
-	"\tsignature\x18\x0f \x01(\fR\tsignature\"\x81\x01\n" +
+	"\tsignature\x18\x0f \x01(\fR\tsignature\"\x9d\x01\n" +
 	"\fAwaitRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"~\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bdeclared\x18\x06 \x01(\bR\bdeclared\"\xa1\x01\n" +
 	"\rAwaitResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x1a\n" +
 	"\bexpected\x18\x02 \x01(\rR\bexpected\x127\n" +
 	"\n" +
 	"stragglers\x18\x03 \x03(\v2\x17.tidewater.v1.StragglerR\n" +
-	"stragglers\"d\n" +
+	"stragglers\x12!\n" +
+	"\fwhole_roster\x18\x04 \x01(\bR\vwholeRoster\"d\n" +
 	"\tStraggler\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +

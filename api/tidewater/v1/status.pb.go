@@ -444,10 +444,8 @@ type NodeStatus struct {
 	State string `protobuf:"bytes,40,opt,name=state,proto3" json:"state,omitempty"`
 	// What is wrong, if the state is neither "ready" nor "leading", and what to do.
 	Advice []string `protobuf:"bytes,41,rep,name=advice,proto3" json:"advice,omitempty"`
-	// Each named subscription, and one entry for all others. The worst comes first.
+	// Each worker, and one entry for all others. The worst comes first.
 	Progress []*Progress `protobuf:"bytes,42,rep,name=progress,proto3" json:"progress,omitempty"`
-	// The name and needed_index of the slowest guest that has a name, if there is one.
-	SlowestGuest *Progress `protobuf:"bytes,140,opt,name=slowest_guest,json=slowestGuest,proto3" json:"slowest_guest,omitempty"`
 	// Set on cores only.
 	Fleet         *FleetCounts `protobuf:"bytes,43,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -722,13 +720,6 @@ func (x *NodeStatus) GetProgress() []*Progress {
 	return nil
 }
 
-func (x *NodeStatus) GetSlowestGuest() *Progress {
-	if x != nil {
-		return x.SlowestGuest
-	}
-	return nil
-}
-
 func (x *NodeStatus) GetFleet() *FleetCounts {
 	if x != nil {
 		return x.Fleet
@@ -739,7 +730,7 @@ func (x *NodeStatus) GetFleet() *FleetCounts {
 // Progress says how far the application behind a subscription has got.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for the subscriptions that have no name, of which this is the slowest.
+	// NAME, or NAME/ID for a worker with an id. Empty for all other subscriptions, of which this is the slowest.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The name in the subscriber's credentials. Empty inside the node's own process.
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -757,7 +748,7 @@ type Progress struct {
 	// wait there to be applied, and empty while the subscription is on time. The status
 	// command gives "cores" in place of "line" while they have no majority.
 	Cause string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
-	// Whether the node only stands in for another, and will not miss the application.
+	// Whether the node will not miss the application.
 	Guest bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
 	// Set if it has no subscriber, and the last one fell silent before its connection ended.
 	Unresponsive bool `protobuf:"varint,9,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
@@ -766,9 +757,9 @@ type Progress struct {
 	// Set if it has applied commands that the node's history lacks: the first index that may
 	// differ. Its lag counts from there, and the cause is "history".
 	UndoneFrom uint64 `protobuf:"varint,11,opt,name=undone_from,json=undoneFrom,proto3" json:"undone_from,omitempty"`
-	// Whether one of its workers is missing, which may be before next_index.
+	// Whether several processes have shared the worker, so that one may be missing, and before next_index.
 	Short bool `protobuf:"varint,70,opt,name=short,proto3" json:"short,omitempty"`
-	// The first index that any of its workers still needs, whatever their credentials. Unset if it has none, and by v0.4.0.
+	// If set, the worker may need this index, whatever next_index says.
 	NeededIndex *uint64 `protobuf:"varint,71,opt,name=needed_index,json=neededIndex,proto3,oneof" json:"needed_index,omitempty"`
 	// The latest format that all its subscribers read, or 0 if the node decodes blocks for them.
 	ReadsFormat   uint32 `protobuf:"varint,80,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
@@ -1670,7 +1661,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\rR\x04held\")\n" +
 	"\x0fFinalizeRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"\x12\n" +
-	"\x10FinalizeResponse\"\xf9\n" +
+	"\x10FinalizeResponse\"\xc3\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1714,9 +1705,8 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\tdecisions\x18\x18 \x03(\v2\x16.tidewater.v1.DecisionR\tdecisions\x12\x14\n" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
-	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12<\n" +
-	"\rslowest_guest\x18\x8c\x01 \x01(\v2\x16.tidewater.v1.ProgressR\fslowestGuest\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\"\xb4\x03\n" +
+	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleetJ\x06\b\x8c\x01\x10\x8d\x01\"\xb4\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1862,24 +1852,23 @@ var file_tidewater_v1_status_proto_depIdxs = []int32{
 	15, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
 	16, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
 	9,  // 10: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
-	9,  // 11: tidewater.v1.NodeStatus.slowest_guest:type_name -> tidewater.v1.Progress
-	10, // 12: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
-	12, // 13: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	19, // 14: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
-	17, // 15: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 16: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 17: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 18: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	6,  // 19: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
-	1,  // 20: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 21: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 22: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	7,  // 23: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 11: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
+	12, // 12: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	19, // 13: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
+	17, // 14: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 15: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 16: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 17: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	6,  // 18: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
+	1,  // 19: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 20: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 21: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	7,  // 22: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
+	19, // [19:23] is the sub-list for method output_type
+	15, // [15:19] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
 
@@ -43,6 +44,9 @@ func ToConnect(err error) error {
 	}
 	if errors.Is(err, ErrBadProof) {
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if errors.Is(err, progress.ErrReplaced) {
+		return connect.NewError(connect.CodeAborted, err)
 	}
 	if errors.Is(err, ErrTooMany) {
 		return connect.NewError(connect.CodeResourceExhausted, err)

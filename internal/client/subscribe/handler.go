@@ -165,14 +165,6 @@ func (p *page) omitProof(shared string) {
 	}
 }
 
-// end returns the index after the last command, or first if there is none.
-func (p *page) end(first uint64) uint64 {
-	if len(p.commands) == 0 {
-		return first
-	}
-	return p.commands[len(p.commands)-1].GetIndex() + 1
-}
-
 func (p *page) full() bool { return len(p.commands) >= p.limit || p.bytes >= responseBytes }
 
 func (p *page) reset() {
@@ -209,7 +201,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			return nil, ToConnect(err)
 		}
 		if run.Chunk != nil && len(p.commands) == 0 {
-			call.Answered(first, run.Chunk.Index+1)
+			call.Answered()
 			outletOf(ctx).hold(len(run.Chunk.Data))
 			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.kept()}), nil
 		}
@@ -235,7 +227,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 		}
 	}
 	if ctx.Err() == nil {
-		call.Answered(p.end(first), next)
+		call.Answered()
 	}
 	if len(subscription.keys) > 0 {
 		res.NextIndex = next

@@ -188,7 +188,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 			from = Position{Index: at.Index}
 		}
 		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: from.Index, Epoch: from.Epoch, Proof: from.Proof,
-			SignedBlocks: true, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node, c.keys)}))
+			SignedBlocks: true, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node)}))
 		if err != nil {
 			return nil, c.cause(err)
 		}
@@ -300,6 +300,10 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	}
 	if c.Life.Err() != nil {
 		return ErrClosed
+	}
+	replaced := c.reporter.heed(c.node, err)
+	if replaced {
+		return err
 	}
 	final := FinalError(err, at)
 	if final != nil && c.watch.atCore() && !saysKeptElsewhere(err) {

@@ -190,9 +190,7 @@ type Run struct {
 	keys stream.Prefixes
 }
 
-// Next waits for more commands, or a later time. The run may be used until the next
-// call. After an error of ctx, the subscription can go on with another context.
-func (s *Subscription) Next(ctx context.Context) (Run, error) {
+func (s *Subscription) nextRun(ctx context.Context) (Run, error) {
 	for {
 		s.tracker.Waiting()
 		run, err := s.nextOrChunk(ctx)

@@ -10,6 +10,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/health"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -86,9 +87,15 @@ func (r Report) CannotRead(format uint32) (whom []string) {
 				note(who, reads)
 			case reads == 0 && p.GetNextIndex() == 0:
 				doubt(who, "it has not run since its receiver started")
-			case reads > 0 && p.GetShort(): // The format is only that of the others. Workers that decode no blocks may be short for good.
-				doubt(who, fmt.Sprintf("a worker is missing; upgrade and start all of them, or run 'tidewater retire %s'",
+			case p.GetShort(): // The format is only that of those that are left.
+				doubt(who, fmt.Sprintf("several processes have shared it; give each an id, and run 'tidewater retire %s'",
 					Plain(n.Name+"/"+p.GetName())))
+			}
+		}
+		for _, worker := range r.subscriptions[identity.FoldName(n.Name)] {
+			shown := slices.ContainsFunc(n.Detail.GetProgress(), func(p *v1.Progress) bool { return p.GetName() == worker })
+			if !shown && n.Detail.NodeStatus != nil {
+				doubt(fmt.Sprintf("the subscription %s/%s", n.Name, worker), "it has not run since its receiver started")
 			}
 		}
 	}

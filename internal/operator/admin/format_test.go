@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,7 +8,6 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
 func TestOnlyCoresThatVoteTellTheFormatInForce(t *testing.T) {
@@ -37,61 +35,53 @@ func TestAMissingWorkerMayNotReadTheNextFormat(t *testing.T) {
 	}
 }
 
-func TestWorkersWithoutAnInstanceNeedNothingForTheNextFormat(t *testing.T) {
-	if said := objections(&v1.Progress{Name: "billing", NextIndex: 7, Subscribers: 1, Short: true}); said != "" {
-		t.Errorf("the check says %q", said)
-	}
-}
-
-func TestAWorkerInJSONHidesNoStoppedOldWorkerFromTheCheck(t *testing.T) {
+// objectionsTo returns what the check says of some workers of one name, while all run and once the first has stopped.
+func objectionsTo(t *testing.T, workers ...progress.Subscriber) (running, stopped string) {
 	var before, after v1.NodeStatus
-	synctest.Test(t, func(*testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		board := progress.NewBoard()
-		old := board.Open(progress.Subscriber{Name: "billing", Holder: "app", Instance: 1, ReadsFormat: 5}, progress.Position{Index: 7})
-		board.Open(progress.Subscriber{Name: "billing", Holder: "app", Instance: 2}, progress.Position{Index: 7})
+		var readers []*progress.Reader
+		for i, who := range workers {
+			who.Name, who.Holder, who.Instance = "billing", "app", uint64(i+1)
+			reader, err := board.Open(who, progress.Position{Index: 7})
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, _ = board.Report(who, progress.Position{Index: 8}, false)
+			readers, workers[i] = append(readers, reader), who
+		}
+		time.Sleep(3 * time.Second)
+		for _, who := range workers {
+			_, _ = board.Report(who, progress.Position{Index: 8}, false)
+		}
 		board.Describe(&before, progress.Stream{})
-		old.Close()
+		readers[0].Close()
 		time.Sleep(time.Minute)
 		board.Describe(&after, progress.Stream{})
 	})
-	if said := objections(before.GetProgress()...); !strings.Contains(said, "reads up to format 5") {
-		t.Errorf("while the old worker runs, the check says %q", said)
-	}
-	var failure error
-	if objections(after.GetProgress()...) == "" {
-		failure = errors.New("the check passes, although the name lacks its worker of v0.4.0")
-	}
-	knownbug.Always(t, "`finalize --check` can miss an old program that is stopped", failure)
+	return objections(before.GetProgress()...), objections(after.GetProgress()...)
 }
 
-// liveLine is a connection whose other end always answers.
-type liveLine int
+func TestAWorkerInJSONHidesNoStoppedOldWorkerFromTheCheck(t *testing.T) {
+	for id, want := range map[string]string{"json": "reads up to format 5", "": "give each an id"} {
+		running, stopped := objectionsTo(t, progress.Subscriber{ReadsFormat: 5}, progress.Subscriber{Worker: id})
+		if !strings.Contains(running, "reads up to format 5") || !strings.Contains(stopped, want) {
+			t.Errorf("beside the worker %q, the check says %q while the old one runs, and then %q", id, running, stopped)
+		}
+	}
+}
 
-func (liveLine) Unanswered() (time.Duration, bool) { return 0, true }
+func TestWorkersInJSONNeedNothingBesideANewWorkerInGo(t *testing.T) {
+	running, stopped := objectionsTo(t, progress.Subscriber{ReadsFormat: 6}, progress.Subscriber{Worker: "a"}, progress.Subscriber{Worker: "b"})
+	if running+stopped != "" {
+		t.Errorf("the check says %q, and then %q", running, stopped)
+	}
+}
 
-func TestWorkersWithoutAnInstanceNeedNothingBesideANewWorkerInGo(t *testing.T) {
-	said := func(instances ...uint64) string {
-		var status v1.NodeStatus
-		synctest.Test(t, func(t *testing.T) {
-			board := progress.NewBoard()
-			workers := []progress.Subscriber{{Name: "billing", Holder: "app", Instance: 1, ReadsFormat: 6}}
-			for _, instance := range instances {
-				workers = append(workers, progress.Subscriber{Name: "billing", Holder: "app", Instance: instance})
-			}
-			for i, who := range workers {
-				board.OpenCall(who, progress.Position{Index: 7}, progress.Call{Life: t.Context(), Line: liveLine(i)})
-			}
-			time.Sleep(3 * time.Second)
-			board.Describe(&status, progress.Stream{})
-		})
-		return objections(status.GetProgress()...)
+func TestTheCheckDoubtsADeclaredWorkerThatItsDepotDoesNotShow(t *testing.T) {
+	r := Report{Nodes: []Node{{Name: "Depot", Detail: Detail{NodeStatus: &v1.NodeStatus{ReadsFormat: 6}}}}}
+	r.subscriptions = map[string][]string{"depot": {"billing/north"}}
+	if said := strings.Join(r.CannotRead(6), "\n"); !strings.Contains(said, "Depot/billing/north may not") {
+		t.Errorf("the check says %q", said)
 	}
-	if said := said(2, 3); said != "" {
-		t.Errorf("with instances, the check says %q", said)
-	}
-	var failure error
-	if said := said(0, 0); said != "" {
-		failure = errors.New("all workers run, and the check says: " + said)
-	}
-	knownbug.Always(t, "`finalize --check` objects to workers without an `instance` beside one in Go", failure)
 }

@@ -1,6 +1,6 @@
 package admin
 
-// A subscription needs every command, unless its node's latest word shows that all its workers have passed it.
+// A worker needs every command, unless its node's latest word shows that it has passed it.
 // A retention and the question before a trim both go by that.
 
 import (
@@ -44,8 +44,11 @@ func (r Report) needs(expected map[string][]string) (all []need) {
 		for _, subscription := range slices.Compact(subscriptions) {
 			all = append(all, n.needOf(subscription))
 		}
-		if p := n.lastWord().GetSlowestGuest(); p != nil {
-			all = append(all, need{Plain(n.Name + " (for its guest " + p.GetName() + ")"), p.GetNeededIndex(), fmt.Sprint("at index ", p.GetNeededIndex())})
+		for _, p := range n.lastWord().GetProgress() {
+			if p.GetName() != "" && p.GetGuest() { // It runs, and may be about to be declared again.
+				next, why := placeOf(p)
+				all = append(all, need{Plain(n.Name + "/" + p.GetName()), next, why})
+			}
 		}
 	}
 	return all
@@ -73,7 +76,7 @@ func (n Node) needOf(subscription string) need {
 
 func placeOf(p *v1.Progress) (next uint64, text string) {
 	if p.GetShort() {
-		return 0, "a worker is missing"
+		return 0, "several processes have shared it"
 	}
 	if p.GetUndoneFrom() > 0 { // That worker is reported, though another may be further back.
 		return 0, "it has applied undone commands"
@@ -92,7 +95,7 @@ func (r Report) behind(index uint64) (names []string) {
 			names = append(names, fmt.Sprintf("%s (%s)", Plain(n.Name), n.State))
 		}
 		for _, p := range n.Detail.GetProgress() {
-			if next, why := placeOf(p); next < index && !isOwn(p) {
+			if next, why := placeOf(p); next < index && p.GetName() == "" {
 				names = append(names, fmt.Sprintf("%s (%s)", Plain(strings.TrimSuffix(n.Name+"/"+p.GetName(), "/")), why))
 			}
 		}

@@ -38,7 +38,7 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 	hidden[0].GetStatus().GetProgress()[0].NeededIndex = new(uint64(10))
 	unenrolled, visited := report(100, 0, false), report(100, 60, false)
 	unenrolled[0].Status.Progress = append(unenrolled[0].Status.Progress, &v1.Progress{Name: "adopted"})
-	visited[0].Status.SlowestGuest = &v1.Progress{Name: "maps", NeededIndex: new(uint64(10))}
+	visited[0].Status.Progress = append(visited[0].Status.Progress, &v1.Progress{Name: "maps", NextIndex: 10, Guest: true})
 	for name, c := range map[string]struct {
 		sightings []*v1.Sighting
 		atCores   []string
@@ -53,7 +53,7 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		"an undone worker":               {sightings: undone, holds: "r1/billing"},
 		"a worker that is not shown":     {sightings: hidden, holds: "r1/billing"},
 		"a name that no roster has yet":  {sightings: unenrolled, holds: "r1/adopted"},
-		"a guest of a silent depot":      {sightings: visited, holds: "r1 (for its guest maps)"},
+		"a guest of a silent depot":      {sightings: visited, holds: "r1/maps"},
 		"a core that is down":            {sightings: report(100, 0, false), atCores: []string{"c2/maps"}, holds: "c2/maps"},
 	} {
 		snapshot := &v1.SnapshotLine{Application: "other", Snapshots: []*v1.Snapshot{{Index: 99}}}

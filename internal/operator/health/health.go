@@ -22,7 +22,7 @@ const (
 	Recovering State = "recovering" // a core that does not vote
 	Waiting    State = "waiting"
 	Diverged   State = "diverged"   // an application has applied commands that a restore has undone
-	Unattended State = "unattended" // a named subscription has lost its application
+	Unattended State = "unattended" // a worker has lost its process, or may have
 	Lagging    State = "lagging"
 	Leading    State = "leading"
 	Ready      State = "ready"
@@ -53,6 +53,12 @@ func Late(lagSeconds float64) bool { return lagSeconds > stream.Promise.Seconds(
 // Gone reports whether a subscription has lost its application.
 func Gone(p *v1.Progress) bool { return p.GetSubscribers() == 0 }
 
+// needsIDs returns whether a worker of a node is shared. That is no trouble while an upgrade rolls, which
+// it would stop: the programs may be older than ids, and the check before finalize names them.
+func needsIDs(s *v1.NodeStatus) func(*v1.Progress) bool {
+	return func(p *v1.Progress) bool { return p.GetShort() && stream.FormatOf(s.GetFormat()) >= stream.Format7 }
+}
+
 // Undone reports whether a subscription's application has applied commands that the node's history lacks.
 func Undone(p *v1.Progress) bool { return p.GetUndoneFrom() > 0 }
 
@@ -70,7 +76,7 @@ func StateOf(s *v1.NodeStatus) State {
 		return Waiting
 	case slices.ContainsFunc(s.GetProgress(), Undone):
 		return Diverged
-	case slices.ContainsFunc(s.GetProgress(), Gone):
+	case slices.ContainsFunc(s.GetProgress(), Gone), slices.ContainsFunc(s.GetProgress(), needsIDs(s)):
 		return Unattended
 	case Late(s.GetLagSeconds()):
 		return Lagging
@@ -99,6 +105,9 @@ func Advice(s *v1.NodeStatus) (texts []string) {
 		case Undone(p):
 			texts = append(texts, fmt.Sprintf("%s has applied commands that were undone by a restore, or by old copies of the "+
 				"cores' disks. Undo its effects from index %d on, or start it from an empty state.", who, p.GetUndoneFrom()))
+		case needsIDs(s)(p):
+			texts = append(texts, who+" has run as several processes at once, or with other credentials, so nobody can tell if one is missing. "+
+				"Give each worker an id of its own, and then retire the subscription with tidewater retire.")
 		case p.GetUnresponsive():
 			texts = append(texts, who+" has stopped answering: it hangs, or its machine or its link to the node is down. Check the application.")
 		case Gone(p):

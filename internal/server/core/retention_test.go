@@ -17,7 +17,6 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -280,13 +279,13 @@ func TestARetentionWaitsForAWorkerThatHasEndedBesideAnother(t *testing.T) {
 		c.retainOnAll(store.Retention{Age: 20 * time.Second})
 		depot := c.startDepot("depot", "")
 		c.startDispatcher(c.readerAs("app", depot))
-		second := c.startDispatcher(c.readerAs("app", depot))
+		second := c.startDispatcher(c.readerAs("app", depot).Worker("second"))
 		time.Sleep(enrolment)
 		second.stop()
 		c.submitApart(c.dial(), 3)
 		time.Sleep(time.Minute)
 		c.check(0, 1)
-		c.startDispatcher(c.readerAs("app", depot))
+		c.startDispatcher(c.readerAs("app", depot).Worker("second"))
 		c.awaitOldest(0, 4)
 	})
 }
@@ -368,9 +367,9 @@ func TestARetentionWaitsForAGuestWhoseStandbyRestarts(t *testing.T) {
 		c := newCluster(t, 1)
 		c.retainOnAll(store.Retention{Age: 2 * time.Second})
 		own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
-		c.must(own.Close())
 		c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader).stuckAt.Store(2)
 		time.Sleep(enrolment)
+		c.must(own.Close())
 		c.submitApart(c.dial(), 3)
 		time.Sleep(enrolment)
 		c.must(standby.Close())
@@ -379,11 +378,7 @@ func TestARetentionWaitsForAGuestWhoseStandbyRestarts(t *testing.T) {
 
 		c.startDepot("standby", "") // at another address, so the worker does not get through
 		time.Sleep(20 * time.Second)
-		var err error
-		if oldest := c.cores[0].Status().GetOldestIndex(); oldest > 2 {
-			err = fmt.Errorf("the log begins at index %d", oldest)
-		}
-		knownbug.Always(t, "A retention can pass a worker whose name has not reached the cores", err)
+		c.check(0, 2)
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 func saveTwoWorkers(s *seeds, names ...string) {
 	board := progress.NewBoard()
 	for _, name := range names {
-		board.Recall(name, progress.Roll{Most: 2})
+		board.Recall(name, progress.Roll{Processes: 2, Held: true})
 	}
 	ended, end := context.WithCancel(context.Background())
 	end()
@@ -30,7 +30,7 @@ func wantTwoWorkers(t *testing.T, s *seeds, names ...string) {
 	board := progress.NewBoard()
 	s.loadNames("depot", board)
 	for _, name := range names {
-		if rolls := board.Rolls(); rolls[name].Most != 2 {
+		if rolls := board.Rolls(); rolls[name] != (progress.Roll{Processes: 2, Held: true}) {
 			t.Errorf("a restart recalls %v, and not the workers of %s", rolls, name)
 		}
 	}
@@ -38,8 +38,8 @@ func wantTwoWorkers(t *testing.T, s *seeds, names ...string) {
 
 func TestNoNamePassesForALabelOfItsFile(t *testing.T) {
 	s := &seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: writeFile}
-	saveTwoWorkers(s, "billing", "cluster", "receiver")
-	wantTwoWorkers(t, s, "billing", "cluster", "receiver")
+	saveTwoWorkers(s, "billing", "billing/north", "cluster", "receiver")
+	wantTwoWorkers(t, s, "billing", "billing/north", "cluster", "receiver")
 }
 
 func TestWorkersAreSavedOnceTheDiskHasRoom(t *testing.T) {
@@ -60,5 +60,16 @@ func TestWorkersAreSavedOnceTheDiskHasRoom(t *testing.T) {
 			then(s)
 			wantTwoWorkers(t, s, "billing")
 		})
+	}
+}
+
+func TestTheWorkersOfAnEarlierReleaseAreRecalled(t *testing.T) {
+	s := &seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: writeFile}
+	s.save(namesFile, []byte("receiver=depot\nbilling workers=3 generation=5 posts=app%2F=3"+clusterLabel+"test\n"))
+	s.awaitSaved(context.Background())
+	board := progress.NewBoard()
+	s.loadNames("depot", board)
+	if roll := board.Rolls()["billing"]; roll != (progress.Roll{Generation: 5, Processes: 3}) {
+		t.Errorf("a restart recalls %+v", roll)
 	}
 }

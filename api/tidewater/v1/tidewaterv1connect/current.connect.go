@@ -122,8 +122,8 @@ func (UnimplementedIndexServiceHandler) ReadIndex(context.Context, *connect.Requ
 
 // AwaitServiceClient is a client for the tidewater.v1.AwaitService service.
 type AwaitServiceClient interface {
-	// Await returns once a named subscription has applied an index at every receiver that is expected to have it, or
-	// else at the timeout, with those that have not. It fails with NOT_FOUND if none is expected, with UNAVAILABLE
+	// Await returns once a named subscription has applied an index at every receiver that is not excused from it, or
+	// else at the timeout, with those that have not. It fails with NOT_FOUND if none counts, with UNAVAILABLE
 	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone.
 	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
@@ -161,8 +161,8 @@ func (c *awaitServiceClient) Await(ctx context.Context, req *connect.Request[v1.
 
 // AwaitServiceHandler is an implementation of the tidewater.v1.AwaitService service.
 type AwaitServiceHandler interface {
-	// Await returns once a named subscription has applied an index at every receiver that is expected to have it, or
-	// else at the timeout, with those that have not. It fails with NOT_FOUND if none is expected, with UNAVAILABLE
+	// Await returns once a named subscription has applied an index at every receiver that is not excused from it, or
+	// else at the timeout, with those that have not. It fails with NOT_FOUND if none counts, with UNAVAILABLE
 	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone.
 	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
