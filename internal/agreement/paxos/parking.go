@@ -202,7 +202,7 @@ func (n *Node) stranded() bool {
 		return false
 	}
 	r, next := n.Recovery(), n.me.Applied+1
-	if r.Answered != n.view.Others() || !r.Enough || r.SureSuffice {
+	if r.Answered != n.othersAsked() || !r.Enough || r.SureSuffice {
 		return false
 	}
 	holders := r.Answered.Where(func(c record.Core) bool {

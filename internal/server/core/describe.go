@@ -12,12 +12,12 @@ import (
 func (c *Core) describe(status *v1.NodeStatus) {
 	last := c.log.Last()
 	status.OldestIndex, status.LastBlock = c.trim.KnownOldest(c.log).FirstIndex, last.Number
-	status.Format = max(status.Format, uint32(c.firstFormat))
 	if epoch := c.log.Epoch(); epoch.Number > 0 {
 		status.Epoch = epoch.NumberBefore(last.Branch, last.NextIndex())
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	status.Format = max(status.Format, uint32(c.seq.Last().Format))
 	v, s, list := c.machine.View(), &c.standing, c.seats.Load()
 	// A core that has lost the majority cannot know who leads, and does not itself.
 	inTouch := v.Now-s.inTouchAt <= stallAfter
@@ -47,6 +47,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 			Name: c.name(p), Address: list.Seats[p].Address, Role: string(list.Seats[p].Role),
 			Connected:        c.inTouchWith(p),
 			RoundTripSeconds: v.Me().Opinion.RoundTrip[p].Seconds(),
+			DiskLost:         c.machine.LostDisks().Has(p),
 		}
 		peer.LeftoverFirstIndex, peer.LeftoverNextIndex = keeps[p].Leftover.First, keeps[p].Leftover.Next
 		if !peer.Connected && p != c.self {
@@ -58,6 +59,10 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	}
 	if strangers := c.machine.Strangers(); strangers != 0 {
 		status.Warnings = append(status.Warnings, c.strangersText(strangers))
+	}
+	if lost := c.machine.LostDisks(); lost != 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of %s is declared lost; "+
+			"start a spare with 'tidewater cores replace', or run 'tidewater cores remove'", c.list(lost)))
 	}
 	if s.space.damaged > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%d damaged blocks wait for copies from other cores; check the disk", s.space.damaged))

@@ -213,7 +213,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/agreement/paxos/parking.go", Old: "if trail == mark.Trail {", New: "if true {",
 		},
 		"a gap is given up before all have answered": {
-			File: "internal/agreement/paxos/parking.go", Old: "r.Answered != n.view.Others() || !r.Enough || r.SureSuffice", New: "false",
+			File: "internal/agreement/paxos/parking.go", Old: "r.Answered != n.othersAsked() || !r.Enough || r.SureSuffice", New: "false",
 		},
 		"a gap is given up although a core has its slots": {
 			File: "internal/agreement/paxos/parking.go", Old: "return holders == 0 &&", New: "return holders|1 != 0 &&",
