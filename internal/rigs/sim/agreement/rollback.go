@@ -24,6 +24,7 @@ func (w *world) copyAll() {
 	cold, gap := w.chance(0.5), pick(w.rng, 0, w.shape.beat, w.shape.sendEvery)
 	copies, good, generation := make([]faultfs.Snapshot, len(w.cores)), 0, w.list().Generation
 	var spares record.Spares
+	var spoiled [record.MaxCores]bool
 	for _, c := range w.cores {
 		spares[c.id] = c.spare
 	}
@@ -40,8 +41,9 @@ func (w *world) copyAll() {
 				w.takeDown(c, false, time.Duration(len(w.cores)+i)*gap)
 			}
 			w.tracef("core %d's disk is copied", c.id)
+			spoiled[c.id] = c.disk.spoiled
 			if copies[c.id] = c.disk.fs.Snapshot(dataDir); good == len(w.cores) {
-				w.copiedSpares = spares
+				w.copiedSpares, w.copiedSpoiled = spares, spoiled
 				w.copies, w.copiesShareList = copies, w.list().Generation == generation && w.seatsSettled()
 			}
 		})
@@ -60,7 +62,7 @@ func (w *world) rollBack() {
 	next := w.secondHistory()
 	for id, copied := range w.copies {
 		c := newCore(next, record.Core(id))
-		c.spare = w.copiedSpares[id]
+		c.spare, c.disk.spoiled = w.copiedSpares[id], w.copiedSpoiled[id]
 		c.disk.fs.Replace(dataDir, copied)
 		next.cores = append(next.cores, c)
 	}

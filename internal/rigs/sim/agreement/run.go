@@ -150,6 +150,8 @@ type world struct {
 	drawnAt time.Time
 	// copiedSpares are the credentials that go with the copies.
 	copiedSpares record.Spares
+	// copiedSpoiled has the disks that a fault had damaged by then. A copy may have a snapshot that was yet to be fetched again.
+	copiedSpoiled [record.MaxCores]bool
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
 	// backup is nil, or one good disk's folder. formatted says that the cores have the first manifest.
