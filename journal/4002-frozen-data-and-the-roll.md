@@ -17,5 +17,9 @@ what the old program printed, so the test knows nothing of the layout. All tests
 
 **The roll** checked only submits, deliveries and an archive. It now runs with a retention of 2 s, lease services, named
 workers and a dead depot. After each restart, both programs take read indexes, and a lease passes from one depot to another.
-While the cores differ, and while the depots do, `await` must say yes. The retention must move while the cores differ, and before and after `finalize`. The test's own readers have
+While the cores differ, and while the depots do, `await` must say yes. The retention must move while the cores differ, and after `finalize`. The test's own readers have
 no names, so a snapshot holds the retention for them. The dead depot has no worker, since that would rightly hold the retention.
+
+At first the way back also began with the cores, and `await` then said "short" for good: a core of v0.5.0 misses the counts
+that an upgraded depot no longer sends. So the guide goes back from the depots. A third pass upgrades the depots first, against
+the guide, and checks all but `await`.

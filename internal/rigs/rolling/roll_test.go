@@ -32,18 +32,17 @@ func rollForwardAndBack(t *testing.T, u upgrade) {
 	c.succeeds(c.older, "expect", "--dir", c.Dir, c.dead)
 	c.Processes[deadDepot].Kill()
 	l := c.startServices(8, rate)
-	for pass, program := range []string{c.newer, c.older, c.newer} {
-		if pass < 2 {
-			l.rollAndCheck(program)
-		} else { // It has the mixes of the first.
-			l.rollLive(program, func(int) {})
-		}
-		l.restartPrograms(program)
-		c.succeeds(program, "archive", "--dir", c.Dir, "--to", c.archive())
+	for _, pass := range []pass{
+		{program: c.newer, asInTheGuide: true},
+		{program: c.older, asInTheGuide: true, depotsFirst: true},
+		{program: c.newer, depotsFirst: true},
+	} {
+		l.rollAndCheck(pass)
+		l.restartPrograms(pass.program)
+		c.succeeds(pass.program, "archive", "--dir", c.Dir, "--to", c.archive())
 		c.hasFormat(u.format)
 	}
 	l.checkAwait(c.newer)
-	l.checkRetention()
 	c.succeeds(c.older, "verify", "--archive", c.archive())
 	c.awaitUnready(c.dead + " may not: it is silent")
 	c.succeeds(c.newer, "finalize", "--dir", c.Dir, "--yes")

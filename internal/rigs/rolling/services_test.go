@@ -111,28 +111,36 @@ func (s *services) startWorker(node int, program string) {
 	s.workers[node] = s.background(name, program, "tail", "--node", depot, "--name", workerName, "--json", "--from", fmt.Sprint(from))
 }
 
-// rollLive restarts each node but the dead one on a program, and calls a function after each.
-func (s *services) rollLive(program string, after func(node int)) {
-	for node, n := range s.Nodes {
-		if n.Name != s.dead {
-			s.roll(program, node)
-			after(node)
-		}
-	}
+// pass is one roll of all nodes that live.
+type pass struct {
+	program     string
+	depotsFirst bool
+	// asInTheGuide says that no depot is ever newer than a core. Otherwise await may say no.
+	asInTheGuide bool
 }
 
-// rollAndCheck is rollLive, and checks each mix of releases.
-func (s *services) rollAndCheck(program string) {
-	s.rollLive(program, func(node int) {
+// rollAndCheck checks each mix of releases on the way.
+func (s *services) rollAndCheck(p pass) {
+	var cores []int
+	for core := range s.depots[0] {
+		cores = append(cores, core)
+	}
+	order := slices.Concat(cores, s.depots)
+	if p.depotsFirst {
+		order = slices.Concat(s.depots, cores)
+	}
+	for _, node := range order {
+		s.roll(p.program, node)
 		s.checkReads(s.older, s.newer)
 		s.checkLeases()
-		if node == 1 || node == s.depots[0] { // The cores differ, or the depots do.
-			s.checkAwait(program)
+		coresDiffer, depotsDiffer := node == cores[1], node == s.depots[0]
+		if p.asInTheGuide && (coresDiffer || depotsDiffer) {
+			s.checkAwait(p.program)
 		}
-		if node == 1 {
+		if coresDiffer {
 			s.checkRetention()
 		}
-	})
+	}
 }
 
 // restartPrograms does so with the workers and the writer.
