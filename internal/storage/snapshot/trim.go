@@ -63,9 +63,6 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 // decideTrim first refuses what the facts would wrongly grant.
 func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
 	state := k.state()
-	if len(state.Archives) > 0 && state.FormatInForce() < stream.Format6 {
-		return errors.New("nothing was trimmed: beside a registered archive, a trim needs format 6 or later; run 'tidewater finalize'")
-	}
 	if floor, lost := floorOfLost(state, k.finder(ctx)); motion.Before > floor && !motion.PastSnapshot {
 		return facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
 			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
@@ -134,7 +131,7 @@ func (k *Keeper) applyTrim() error {
 // retain takes the next step that the retentions call for.
 func (k *Keeper) retain(ctx context.Context) {
 	survey := k.Survey()
-	// A core that refills proposes nothing, nor does one of v0.4.0. So the leader acts for those, once they are low.
+	// A core that refills proposes nothing. So the leader acts for it, once it is low.
 	survey.Tight = k.Tight != nil && (k.Tight() && k.Away() == "" || survey.Leading && survey.AnyLow)
 	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, k.Tasks.Now())
 	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
