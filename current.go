@@ -44,8 +44,8 @@ func (r Reader) ReadPresent(ctx context.Context) (Present, error) {
 	if err != nil {
 		return Present{}, err
 	}
-	next := Position{Index: last.Index + 1, Epoch: last.Epoch}
-	return Present{Next: next, NextEpoch: last.NextEpoch, LeaseTime: last.LeaseTime.UTC(), Restores: last.Restores}, nil
+	next := Position{Index: last.Next.Index, Epoch: last.Next.LastEpoch, Proof: last.Next.Proof}
+	return Present{Next: next, NextEpoch: last.Next.NextEpoch, LeaseTime: last.LeaseTime.UTC(), Restores: last.Restores}, nil
 }
 
 // ReadIndex is as [Reader.ReadIndex].
@@ -57,7 +57,7 @@ func positionAfter(last current.Index, err error) (Position, error) {
 	if err != nil {
 		return Position{}, err
 	}
-	return Position{Index: last.Index + 1, Epoch: last.SoleEpoch}, nil
+	return Position(last.Next.Position), nil
 }
 
 // Arrival is what [Client.Await] waits for:
@@ -87,7 +87,7 @@ var ErrNotExpected = current.ErrNotExpected
 // until an operator retires that, also while it is down.
 //
 // Await fails with a [*StragglersError], with [ErrNotExpected], with an [*EpochError] if the command
-// was undone, or with the error of ctx. It needs a majority of the cores.
+// was undone, with an [*UnknownHistoryError] if the cluster does not recall its epoch, or with the error of ctx. It needs a majority of the cores.
 func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 	return c.current.Await(ctx, a)
 }

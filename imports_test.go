@@ -18,7 +18,7 @@ var (
 	// purePackages hold the protocols and their policies.
 	purePackages = []string{
 		"agreement/facts", "agreement/paxos", "agreement/record", "agreement/sequencer", "base/assert", "base/codec",
-		"dissemination/gossip", "dissemination/membership", "stream", "tune",
+		"dissemination/gossip", "dissemination/membership", "history", "stream", "tune",
 	}
 	// testBeds may inject faults and force settings. Nothing else may reach them.
 	testBeds = []string{"rigs/forced", "rigs/lab", "rigs/sim", "storage/vfs/faultfs"}

@@ -10,6 +10,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -78,14 +79,15 @@ type Position struct {
 	// Epoch is that of the command before Index. With it, a subscription fails
 	// with an [EpochError] rather than go on in another history. 0 accepts any.
 	Epoch uint64
-	// Proof is that of the same command: up to 64 letters, digits, '-' or '_'. With it, a
+	// Proof is that of the same command: up to 512 letters, digits, '-' or '_'. With it, a
 	// subscription goes on in any history that has the same commands, whatever their epoch is now,
-	// and in no other. It may be empty. It is ignored without an Epoch, or beside an Index that it is not for.
+	// and in no other, and learns from which index to undo. It may be empty.
+	// It is ignored without an Epoch, or beside an Index that it is not for.
 	Proof string
 }
 
 // From returns the position of an index, in whichever history is current. If it answers an [EpochError]
-// that this process has got, a subscription gives it that error's KeptEpoch.
+// that this process has got, a subscription gives it that error's KeptEpoch and KeptProof.
 func From(index uint64) Position { return Position{Index: index} }
 
 // TrimmedError ends a subscription whose next index an operator has deleted.
@@ -99,11 +101,16 @@ type LostError = subscribe.LostError
 // EpochError ends a subscription when the cluster has lost commands that the subscriber may
 // have seen: it was restored, formatted again, or put back from copies of its disks. Its field
 // FirstIndex is the first index that may differ, and Epoch is the new epoch. Once you have undone those commands, go on
-// from Position{Index: e.FirstIndex, Epoch: e.KeptEpoch()}, so that you hear of a restore that goes further back.
-type EpochError = subscribe.EpochError
+// from Position{Index: e.FirstIndex, Epoch: e.KeptEpoch(), Proof: e.KeptProof()}, so that you hear of a restore that goes further back.
+type EpochError = history.EpochError
+
+// UnknownHistoryError ends a subscription if nothing shows which of the subscriber's commands the cluster has, as when
+// the position has no proof and the cluster does not recall its epoch. It may have all of them, or none. Its field Was is
+// the position's epoch, and Epoch the cluster's. A state that is built anew, from a snapshot or from index 1, is right.
+type UnknownHistoryError = history.UnknownHistoryError
 
 // ErrBadProof refuses a [Position] whose Proof is cut short or changed.
-var ErrBadProof = subscribe.ErrBadProof
+var ErrBadProof = history.ErrBadProof
 
 // ErrSubscriptionClosed ends the subscriptions of a closed [Receiver] or
 // [Subscriber].
@@ -139,7 +146,7 @@ type Reader struct {
 // Subscribe yields every committed command from a position on, in order, and
 // waits for more. It rides out failures of nodes and links. It ends when the
 // loop is left, or after it has yielded an error: that of ctx, a
-// [*TrimmedError], a [*LostError], an [*EpochError], [ErrStalled] or [ErrSubscriptionClosed].
+// [*TrimmedError], a [*LostError], an [*EpochError], an [*UnknownHistoryError], [ErrStalled] or [ErrSubscriptionClosed].
 //
 // Each command's Data is the caller's to keep. A slow loop delays nobody else.
 func (r Reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command, error] {
@@ -214,7 +221,7 @@ func (r Reader) batches(ctx context.Context, from Position, copyData bool) iter.
 
 func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
-		from := r.withKeptEpoch(from) // zero once a command is applied
+		from := r.asKept(from) // zero once a command is applied
 		subscription, err := r.open(ctx, from)
 		if err != nil {
 			yield(Update{}, err)

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 )
@@ -70,9 +71,9 @@ func NewSubscriber(config SubscriberConfig, options ...SubscriberOption) (*Subsc
 		}
 		return reads.ReadIndex(ctx)
 	}
-	remote.PresentEpoch = func(ctx context.Context) (uint64, error) {
+	remote.ReadPresent = func(ctx context.Context) (history.Present, error) {
 		at, err := readIndex(ctx)
-		return at.NextEpoch, err
+		return at.Next, err
 	}
 	remote.LearnFormat = current.FormatLearner(life, credentials, network, remote.References)
 	return &Subscriber{Reader: Reader{source: remote, readIndex: readIndex, snapshots: remote, cluster: credentials.Cluster()}, end: end}, nil

@@ -15,8 +15,8 @@ const maxUndos = 4096
 
 // undo is the position that an EpochError has sent a reader of a cluster back to.
 type undo struct {
-	cluster      string
-	index, epoch uint64
+	cluster string
+	kept    Position
 }
 
 // undos belongs to the process, since a program may start over with a new Subscriber or Receiver.
@@ -25,13 +25,13 @@ var undos struct {
 	open []undo
 }
 
-// withKeptEpoch returns a position with its epoch, if it has none and answers an undo.
-func (r Reader) withKeptEpoch(from Position) Position {
+// asKept returns a position with its epoch and its proof, if it has none and answers an undo.
+func (r Reader) asKept(from Position) Position {
 	undos.Lock()
 	defer undos.Unlock()
 	for _, u := range undos.open {
-		if from.Epoch == 0 && u.cluster == r.cluster && u.index == from.Index {
-			return Position{Index: u.index, Epoch: u.epoch}
+		if from.Epoch == 0 && u.cluster == r.cluster && u.kept.Index == from.Index {
+			return u.kept
 		}
 	}
 	return from
@@ -45,9 +45,10 @@ func (r Reader) noteUndo(from Position, err error) error {
 	}
 	r.closeUndo(from)
 	if e.KeptEpoch() != 0 {
+		kept := Position{Index: e.FirstIndex, Epoch: e.KeptEpoch(), Proof: e.KeptProof()}
 		undos.Lock()
 		defer undos.Unlock()
-		undos.open = append(undos.open[max(len(undos.open)+1-maxUndos, 0):], undo{r.cluster, e.FirstIndex, e.KeptEpoch()})
+		undos.open = append(undos.open[max(len(undos.open)+1-maxUndos, 0):], undo{r.cluster, kept})
 	}
 	return err
 }
@@ -56,7 +57,10 @@ func (r Reader) noteUndo(from Position, err error) error {
 func (r Reader) closeUndo(from Position) {
 	undos.Lock()
 	defer undos.Unlock()
-	if i := slices.Index(undos.open, undo{r.cluster, from.Index, from.Epoch}); i >= 0 {
+	i := slices.IndexFunc(undos.open, func(u undo) bool {
+		return u.cluster == r.cluster && u.kept.Index == from.Index && u.kept.Epoch == from.Epoch
+	})
+	if i >= 0 {
 		undos.open = slices.Delete(undos.open, i, i+1)
 	}
 }

@@ -17,7 +17,7 @@ type indexCommand struct {
 	clusterFlags
 	Node    []string      `help:"Ask through this receiver: its name in --dir, or its host:port. Default: the cores." placeholder:"NAME"`
 	Timeout time.Duration `help:"How long to wait for a majority of the cores." default:"5s" noconfig:""`
-	JSON    bool          `help:"Print the index and its epoch as a JSON object."`
+	JSON    bool          `help:"Print the index, its epoch and its proof as a JSON object."`
 }
 
 func (c *indexCommand) Run(ctx context.Context) error {
@@ -34,7 +34,8 @@ func (c *indexCommand) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 	case c.JSON:
-		_, err = fmt.Printf(`{"index":%d,"epoch":%d,"nextEpoch":%d,"lastEpoch":%d}`+"\n", at.Index, at.SoleEpoch, at.NextEpoch, at.Epoch)
+		_, err = fmt.Printf(`{"index":%d,"epoch":%d,"nextEpoch":%d,"lastEpoch":%d,"proof":%q}`+"\n",
+			at.Index, at.Next.Epoch, at.Next.NextEpoch, at.Next.LastEpoch, at.Next.Proof)
 	default:
 		_, err = fmt.Println(at.Index)
 	}

@@ -122,21 +122,3 @@ func (e Epoch) NumberBefore(b Branch, index uint64) uint64 { return max(e.Number
 // EpochNumber returns what readers know as the epoch of the block's commands or,
 // if it has none, of the last command before it.
 func (s *Signed) EpochNumber() uint64 { return s.Epoch.NumberBefore(s.Branch, s.NextIndex()) }
-
-// SoleEpoch returns the epoch that a read index gives after this block.
-// From format 6 on, a branch of only empty blocks counts, since a rollback may have undone later commands of that epoch.
-func (h Header) SoleEpoch(ofLastCommand uint64) uint64 {
-	if h.Format < Format6 || h.Branch.Number <= ofLastCommand {
-		return ofLastCommand
-	}
-	return max(h.Branch.Threshold(h.NextIndex()), ofLastCommand+1)
-}
-
-// Threshold returns a number for the place at which a branch begins, or 0 if none begins at the index. It is just
-// below the branch's own, which a reader may have from a history in which that began earlier.
-func (b Branch) Threshold(index uint64) uint64 {
-	if number := b.Before(index + 1); number > b.Before(index) {
-		return number - 1
-	}
-	return 0
-}

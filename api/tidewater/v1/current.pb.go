@@ -133,17 +133,19 @@ type ReadIndexResponse struct {
 	// That of a committed command, or 0 if there is none.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// A state is current if it has applied the index, and its position has this epoch. After a blackout, until the next
-	// command, it lies between last_epoch and next_epoch. Before format 6, a state that has applied more must have next_epoch.
+	// command, it lies between last_epoch and next_epoch.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// No reader had seen a later lease time, or more restores, before the call. Both move without commands, so
-	// a state that acts on them is current only once it has seen these too. A node of v0.4.0 leaves them out.
+	// a state that acts on them is current only once it has seen these too.
 	LeaseTimeUs uint64 `protobuf:"varint,3,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	Restores    uint64 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
-	// The epoch of the commands after the index. A node of v0.4.0 leaves it out.
+	// The epoch of the commands after the index.
 	NextEpoch uint64 `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
 	// The epoch of the command at the index. A state that has applied no more is current with this one too.
-	// A node of v0.4.0 leaves it out.
 	LastEpoch uint64 `protobuf:"varint,6,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// With it and the epoch, a subscription from the next index learns exactly what a later restore has undone.
+	// It is empty before format 7.
+	Proof string `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
 	// After a challenge: a SignedIndex, and the certificate and the signature of a core.
 	Signed        []byte `protobuf:"bytes,14,opt,name=signed,proto3" json:"signed,omitempty"`
 	Signature     []byte `protobuf:"bytes,15,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -221,6 +223,13 @@ func (x *ReadIndexResponse) GetLastEpoch() uint64 {
 		return x.LastEpoch
 	}
 	return 0
+}
+
+func (x *ReadIndexResponse) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
 }
 
 func (x *ReadIndexResponse) GetSigned() []byte {
@@ -560,7 +569,7 @@ const file_tidewater_v1_current_proto_rawDesc = "" +
 	"\vSignedIndex\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x127\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1f.tidewater.v1.ReadIndexResponseR\x06answer\x12\x16\n" +
-	"\x06always\x18\x03 \x01(\bR\x06always\"\xf3\x01\n" +
+	"\x06always\x18\x03 \x01(\bR\x06always\"\x89\x02\n" +
 	"\x11ReadIndexResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\"\n" +
@@ -569,7 +578,8 @@ const file_tidewater_v1_current_proto_rawDesc = "" +
 	"\n" +
 	"next_epoch\x18\x05 \x01(\x04R\tnextEpoch\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x06 \x01(\x04R\tlastEpoch\x12\x16\n" +
+	"last_epoch\x18\x06 \x01(\x04R\tlastEpoch\x12\x14\n" +
+	"\x05proof\x18\a \x01(\tR\x05proof\x12\x16\n" +
 	"\x06signed\x18\x0e \x01(\fR\x06signed\x12\x1c\n" +
 	"\tsignature\x18\x0f \x01(\fR\tsignature\"\x81\x01\n" +
 	"\fAwaitRequest\x12\x14\n" +

@@ -135,7 +135,7 @@ func (x *SubscribeRequest) GetKeys() []string {
 
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The commands' epoch and proof. Store both with the index. A proof is up to 64 letters,
+	// The commands' epoch and proof. Store both with the index. A proof is up to 512 letters,
 	// digits, '-' or '_'. Commands from a log of format 1 or 2 have none.
 	Epoch    uint64     `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Proof    string     `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
@@ -1320,7 +1320,7 @@ func (*Stalled) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{16}
 }
 
-// Evidence comes beside a receiver's Trimmed, Lost or EpochChanged, for a caller of signed_blocks.
+// Evidence comes beside a receiver's Trimmed, Lost, EpochChanged or UnknownHistory, for a caller of signed_blocks.
 type Evidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What a core has signed of the stream's history, trim point and losses, and that core's warrant.
@@ -1380,9 +1380,11 @@ type EpochChanged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's epoch now.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The first index at which it may differ from the caller's history. After the undo, go on from there
-	// without a proof, but with the epoch that was refused, unless the index is 1.
-	FirstIndex    uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The first index at which it may differ from the caller's history.
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// After the undo, go on from there with this epoch and this proof. Either may be empty.
+	KeptEpoch     uint64 `protobuf:"varint,3,opt,name=kept_epoch,json=keptEpoch,proto3" json:"kept_epoch,omitempty"`
+	KeptProof     string `protobuf:"bytes,4,opt,name=kept_proof,json=keptProof,proto3" json:"kept_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1429,66 @@ func (x *EpochChanged) GetEpoch() uint64 {
 func (x *EpochChanged) GetFirstIndex() uint64 {
 	if x != nil {
 		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *EpochChanged) GetKeptEpoch() uint64 {
+	if x != nil {
+		return x.KeptEpoch
+	}
+	return 0
+}
+
+func (x *EpochChanged) GetKeptProof() string {
+	if x != nil {
+		return x.KeptProof
+	}
+	return ""
+}
+
+// UnknownHistory says that nothing shows which of the caller's commands the cluster has. It may have all, or none.
+type UnknownHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's epoch now.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnknownHistory) Reset() {
+	*x = UnknownHistory{}
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnknownHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnknownHistory) ProtoMessage() {}
+
+func (x *UnknownHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_subscribe_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnknownHistory.ProtoReflect.Descriptor instead.
+func (*UnknownHistory) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UnknownHistory) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1547,11 +1609,17 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\aStalled\"8\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\fR\x04tick\x12\x18\n" +
-	"\awarrant\x18\x02 \x01(\fR\awarrant\"E\n" +
+	"\awarrant\x18\x02 \x01(\fR\awarrant\"\x83\x01\n" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex2\xf3\x03\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"kept_epoch\x18\x03 \x01(\x04R\tkeptEpoch\x12\x1d\n" +
+	"\n" +
+	"kept_proof\x18\x04 \x01(\tR\tkeptProof\"&\n" +
+	"\x0eUnknownHistory\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch2\xf3\x03\n" +
 	"\x10SubscribeService\x12N\n" +
 	"\tSubscribe\x12\x1e.tidewater.v1.SubscribeRequest\x1a\x1f.tidewater.v1.SubscribeResponse0\x01\x12B\n" +
 	"\x04Read\x12\x19.tidewater.v1.ReadRequest\x1a\x1a.tidewater.v1.ReadResponse\"\x03\x90\x02\x01\x12H\n" +
@@ -1572,7 +1640,7 @@ func file_tidewater_v1_subscribe_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_subscribe_proto_rawDescData
 }
 
-var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tidewater_v1_subscribe_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),       // 0: tidewater.v1.SubscribeRequest
 	(*SubscribeResponse)(nil),      // 1: tidewater.v1.SubscribeResponse
@@ -1593,29 +1661,30 @@ var file_tidewater_v1_subscribe_proto_goTypes = []any{
 	(*Stalled)(nil),                // 16: tidewater.v1.Stalled
 	(*Evidence)(nil),               // 17: tidewater.v1.Evidence
 	(*EpochChanged)(nil),           // 18: tidewater.v1.EpochChanged
-	(SnapshotUse)(0),               // 19: tidewater.v1.SnapshotUse
-	(*SnapshotChunk)(nil),          // 20: tidewater.v1.SnapshotChunk
-	(*timestamppb.Timestamp)(nil),  // 21: google.protobuf.Timestamp
-	(*Snapshot)(nil),               // 22: tidewater.v1.Snapshot
+	(*UnknownHistory)(nil),         // 19: tidewater.v1.UnknownHistory
+	(SnapshotUse)(0),               // 20: tidewater.v1.SnapshotUse
+	(*SnapshotChunk)(nil),          // 21: tidewater.v1.SnapshotChunk
+	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
+	(*Snapshot)(nil),               // 23: tidewater.v1.Snapshot
 }
 var file_tidewater_v1_subscribe_proto_depIdxs = []int32{
 	6,  // 0: tidewater.v1.SubscribeRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	19, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	20, // 1: tidewater.v1.SubscribeRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	13, // 2: tidewater.v1.SubscribeResponse.commands:type_name -> tidewater.v1.Command
-	20, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	21, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
+	21, // 3: tidewater.v1.SubscribeResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	22, // 4: tidewater.v1.SubscribeResponse.time:type_name -> google.protobuf.Timestamp
 	6,  // 5: tidewater.v1.ReadRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	19, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
+	20, // 6: tidewater.v1.ReadRequest.snapshot:type_name -> tidewater.v1.SnapshotUse
 	13, // 7: tidewater.v1.ReadResponse.commands:type_name -> tidewater.v1.Command
-	20, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	21, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
-	21, // 10: tidewater.v1.LocateRequest.since:type_name -> google.protobuf.Timestamp
+	21, // 8: tidewater.v1.ReadResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	22, // 9: tidewater.v1.ReadResponse.time:type_name -> google.protobuf.Timestamp
+	22, // 10: tidewater.v1.LocateRequest.since:type_name -> google.protobuf.Timestamp
 	6,  // 11: tidewater.v1.ReportRequest.subscriber:type_name -> tidewater.v1.Subscriber
-	22, // 12: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
-	22, // 13: tidewater.v1.NewestSnapshotResponse.earlier:type_name -> tidewater.v1.Snapshot
-	22, // 14: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
-	20, // 15: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
-	21, // 16: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
+	23, // 12: tidewater.v1.NewestSnapshotResponse.snapshot:type_name -> tidewater.v1.Snapshot
+	23, // 13: tidewater.v1.NewestSnapshotResponse.earlier:type_name -> tidewater.v1.Snapshot
+	23, // 14: tidewater.v1.ReadSnapshotRequest.snapshot:type_name -> tidewater.v1.Snapshot
+	21, // 15: tidewater.v1.ReadSnapshotResponse.snapshot_chunk:type_name -> tidewater.v1.SnapshotChunk
+	22, // 16: tidewater.v1.Command.time:type_name -> google.protobuf.Timestamp
 	0,  // 17: tidewater.v1.SubscribeService.Subscribe:input_type -> tidewater.v1.SubscribeRequest
 	2,  // 18: tidewater.v1.SubscribeService.Read:input_type -> tidewater.v1.ReadRequest
 	4,  // 19: tidewater.v1.SubscribeService.Locate:input_type -> tidewater.v1.LocateRequest
@@ -1647,7 +1716,7 @@ func file_tidewater_v1_subscribe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_subscribe_proto_rawDesc), len(file_tidewater_v1_subscribe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -119,8 +119,8 @@ func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 			return 0, core.err
 		}
 		// After a restore during the wait, the index may be another command's.
-		firstEpoch = cmp.Or(firstEpoch, core.at.Epoch)
-		if core.at.Epoch != firstEpoch {
+		firstEpoch = cmp.Or(firstEpoch, core.at.Next.LastEpoch)
+		if core.at.Next.LastEpoch != firstEpoch {
 			a.Epoch = cmp.Or(a.Epoch, firstEpoch)
 		}
 		a.Timeout = max(time.Until(until), 0)

@@ -1,7 +1,6 @@
 package current
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,6 +15,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/stream"
@@ -207,9 +207,10 @@ func (c *Client) ask(ctx context.Context, node string, challenge []byte) answer 
 			return answer{err: fmt.Errorf("%s: %w", node, err)}
 		}
 	}
+	next := history.Position{Index: r.GetIndex() + 1, Epoch: r.GetEpoch(), Proof: r.GetProof()}
 	at := Index{
 		Index: r.GetIndex(), LeaseTime: stream.Time(r.GetLeaseTimeUs()), Restores: r.GetRestores(),
-		Epoch: cmp.Or(r.GetLastEpoch(), r.GetEpoch()), NextEpoch: max(r.GetNextEpoch(), r.GetEpoch()), SoleEpoch: r.GetEpoch(),
+		Next: history.Present{Position: next, LastEpoch: r.GetLastEpoch(), NextEpoch: r.GetNextEpoch()},
 	}
 	return answer{at: at, response: response.Msg, node: node}
 }

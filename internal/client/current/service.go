@@ -10,6 +10,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/server/rpc"
@@ -19,16 +20,21 @@ import (
 // maxCalls leaves room for a whole fleet at one core. A call that waits costs only its goroutine.
 const maxCalls = 8192
 
-// Index is a read index, with its command's epoch.
+// Index is a read index.
 type Index struct {
-	Index, Epoch uint64
+	// Index is that of the last command.
+	Index uint64
+	// Next is the position after it, with its epochs.
+	Next history.Present
 	// LeaseTime and Restores are those of the last block, which may have no command.
 	LeaseTime stream.Time
 	Restores  uint64
-	// NextEpoch is that of the commands after Index. It is the later one if none has come since a blackout.
-	NextEpoch uint64
-	// SoleEpoch is for a caller that asks one epoch of every state at or past Index. See stream.Header.SoleEpoch.
-	SoleEpoch uint64
+}
+
+// IndexAfter returns the read index of a history that ends with a block.
+func IndexAfter(epoch stream.Epoch, last stream.Header) Index {
+	next := history.PresentAfter(epoch, last)
+	return Index{Index: next.Index - 1, Next: next, LeaseTime: last.Lease.Time, Restores: last.Restores}
 }
 
 // ReadFunc waits for a read index as long as ctx lasts.
@@ -77,7 +83,7 @@ func (s service) respond(ctx context.Context, challenge []byte) (*v1.ReadIndexRe
 	}
 	at, err := s.read(ctx)
 	response := &v1.ReadIndexResponse{
-		Index: at.Index, Epoch: at.SoleEpoch, LastEpoch: at.Epoch, NextEpoch: at.NextEpoch,
+		Index: at.Index, Epoch: at.Next.Epoch, Proof: at.Next.Proof, LastEpoch: at.Next.LastEpoch, NextEpoch: at.Next.NextEpoch,
 		LeaseTimeUs: uint64(at.LeaseTime), Restores: at.Restores,
 	}
 	if len(challenge) > 0 && err == nil {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
 
@@ -33,7 +34,11 @@ func ToConnect(err error) error {
 		return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, e), detail)
 	}
 	if e, ok := errors.AsType[*EpochError](err); ok {
-		return rpc.WithDetail(connect.NewError(connect.CodeFailedPrecondition, e), &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex})
+		detail := &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex, KeptEpoch: e.KeptEpoch(), KeptProof: e.KeptProof()}
+		return rpc.WithDetail(connect.NewError(connect.CodeFailedPrecondition, e), detail)
+	}
+	if e, ok := errors.AsType[*history.UnknownHistoryError](err); ok {
+		return rpc.WithDetail(connect.NewError(connect.CodeFailedPrecondition, e), &v1.UnknownHistory{Epoch: e.Epoch})
 	}
 	if e, ok := errors.AsType[*LostError](err); ok {
 		return rpc.WithDetail(connect.NewError(connect.CodeDataLoss, e), &v1.Lost{NextIndex: e.Next})
@@ -41,7 +46,7 @@ func ToConnect(err error) error {
 	if errors.Is(err, ErrStalled) {
 		return rpc.WithDetail(connect.NewError(connect.CodeUnavailable, err), &v1.Stalled{})
 	}
-	if errors.Is(err, ErrBadProof) {
+	if errors.Is(err, history.ErrBadProof) {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	if errors.Is(err, ErrTooMany) {
@@ -76,8 +81,8 @@ func FinalError(err error, at Position) error {
 	if !ok {
 		return nil
 	}
-	if e.Code() == connect.CodeInvalidArgument && at.Proof != "" && e.Message() == ErrBadProof.Error() {
-		return ErrBadProof
+	if e.Code() == connect.CodeInvalidArgument && at.Proof != "" && e.Message() == history.ErrBadProof.Error() {
+		return history.ErrBadProof
 	}
 	for _, detail := range e.Details() {
 		value, _ := detail.Value() // nil for a detail of an unknown type
@@ -87,7 +92,9 @@ func FinalError(err error, at Position) error {
 		case *v1.Lost:
 			return &LostError{Index: at.Index, Next: v.GetNextIndex()}
 		case *v1.EpochChanged:
-			return &EpochError{Was: at.Epoch, Epoch: v.GetEpoch(), FirstIndex: v.GetFirstIndex()}
+			return history.NewEpochError(at.Epoch, v.GetEpoch(), Position{Index: v.GetFirstIndex(), Epoch: v.GetKeptEpoch(), Proof: v.GetKeptProof()})
+		case *v1.UnknownHistory:
+			return &history.UnknownHistoryError{Was: at.Epoch, Epoch: v.GetEpoch()}
 		}
 	}
 	return nil

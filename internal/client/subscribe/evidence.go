@@ -14,6 +14,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -21,8 +22,8 @@ import (
 var errUnproved = errors.New("it refuses the position, and shows no word of a core for that; " +
 	"if the cluster has gone back to v0.4.0, let this reader reach a core, or restart it")
 
-// IsVerdict reports whether an error says that commands are trimmed, lost or undone.
-func IsVerdict(err error) bool { return isGone(err) || isA[*EpochError](err) }
+// IsVerdict reports whether an error says that commands are trimmed or lost, or refuses a position.
+func IsVerdict(err error) bool { return isGone(err) || history.Refuses(err) }
 
 // prove is ToConnect for a caller that checks signatures.
 func (h Handler) prove(err error) error {
@@ -32,10 +33,15 @@ func (h Handler) prove(err error) error {
 	}
 	tick := h.Evidence(err)
 	warrant, unknown := h.credentials.Warrant(tick.Signer)
-	if e, is := errors.AsType[*connect.Error](told); is && unknown == nil {
-		return rpc.WithDetail(e, &v1.Evidence{Tick: tick.Append(nil), Warrant: warrant})
+	e, is := errors.AsType[*connect.Error](told)
+	if !is || unknown != nil {
+		return told
 	}
-	return told
+	if refusal, is := errors.AsType[*history.UnknownHistoryError](err); is {
+		// A Go reader of v0.5.0 knows only this refusal, and without it would ask for ever. Later ones go by the first.
+		_ = rpc.WithDetail(e, &v1.EpochChanged{Epoch: refusal.Epoch, FirstIndex: 1})
+	}
+	return rpc.WithDetail(e, &v1.Evidence{Tick: tick.Append(nil), Warrant: warrant})
 }
 
 // evidenceIn returns the tick in a node's error, or the zero one unless a core has signed it.
@@ -56,15 +62,15 @@ func (c *remoteCursor) borneOut(ctx context.Context, at Position, claim, err err
 	if stream.IsChunk(at.Index) || !c.Credentials.DemandsEvidence() { // Without a chunk, a reader only chooses again.
 		return claim
 	}
-	epoch := max(tick.Epoch.Number, tick.Branch.Number)
+	epoch := history.OfTick(tick).Number()
 	trimmed, isTrim := errors.AsType[*TrimmedError](claim)
 	switch {
-	case errors.Is(claim, ErrBadProof):
+	case errors.Is(claim, history.ErrBadProof):
 		c.noteObjector()
 	case epoch == 0:
 		c.formatInDoubt.Raise()
-	case isA[*EpochError](claim):
-		return c.undoneBy(ctx, tick, at)
+	case history.Refuses(claim):
+		return c.refusalBy(ctx, tick, at)
 	case epoch < at.Epoch:
 	case isTrim && at.Index < min(trimmed.Oldest, tick.Trim.Oldest):
 		return &TrimmedError{Index: at.Index, Oldest: min(trimmed.Oldest, tick.Trim.Oldest), Archive: tick.Trim.Archive}
@@ -95,21 +101,47 @@ func (c *remoteCursor) noteObjector() {
 	}
 }
 
-// undoneBy returns what a tick shows to be undone of a position, or nil. Its proof may yet overrule that.
-func (c *remoteCursor) undoneBy(ctx context.Context, tick stream.Tick, at Position) error {
-	admitted, doubt := at.Admits(tick.Epoch, tick.Branch)
+// refusalBy returns what a tick shows against a position, or nil. The position's proof may yet overrule that.
+func (c *remoteCursor) refusalBy(ctx context.Context, tick stream.Tick, at Position) error {
+	admitted, refusal := at.Admits(tick.Epoch, tick.Branch)
 	if admitted {
 		c.noteObjector()
-		c.predates = at.predates(tick.Epoch, tick.Branch)
+		c.forgotten = history.OfTick(tick).Forgets(at)
 	}
-	if admitted || doubt != nil || c.PresentEpoch == nil {
-		return doubt
+	if admitted || refusal != nil {
+		return refusal
 	}
 	// The position is the later one. Either its history was given up, or the tick is an old one.
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
-	defer cancel()
-	if epoch, err := c.PresentEpoch(ctx); err == nil && epoch < at.Epoch {
-		return &EpochError{Was: at.Epoch, Epoch: max(tick.Epoch.Number, tick.Branch.Number), FirstIndex: 1}
+	present, answered := c.present(ctx)
+	if !answered || present.NextEpoch >= at.Epoch {
+		return nil
+	}
+	return history.Final(at.Prove(tick.Epoch, tick.Branch))
+}
+
+// checkAge refuses a block from before the position's epoch. Its node may lag in a history that is undone,
+// unless a tick has shown the position to be forgotten, or the cores say that they have the block now.
+func (c *remoteCursor) checkAge(ctx context.Context, block *stream.Signed, at Position) error {
+	if c.forgotten || at.Index <= 1 || !history.Of(block).Ahead(at) {
+		return nil
+	}
+	if at.Proof == "" { // Then the forks of no later history admit it.
+		return errForged
+	}
+	present, _ := c.present(ctx)
+	if !present.Has(Position{Index: block.NextIndex(), Epoch: block.EpochNumber()}) {
+		return errForged
 	}
 	return nil
+}
+
+// present asks the cores for a read index, for a short while.
+func (c *remoteCursor) present(ctx context.Context) (_ history.Present, answered bool) {
+	if c.ReadPresent == nil {
+		return history.Present{}, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	defer cancel()
+	present, err := c.ReadPresent(ctx)
+	return present, err == nil
 }

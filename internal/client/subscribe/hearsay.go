@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -63,7 +64,7 @@ func (h *hearsay) weigh(index uint64, err, final error, served bool, nodes int) 
 	case round.agreed == 0, round.kept && round.agreed < nodes && time.Since(h.since) < hearsayPatience:
 		return nil
 	case round.agreed == 1 && round.unsure && time.Since(h.since) < hearsayPatience:
-		return unconfirmed{told(round.safest)}
+		return unconfirmed{history.Final(round.safest)}
 	}
 	*h = hearsay{}
 	return round.safest
@@ -71,8 +72,8 @@ func (h *hearsay) weigh(index uint64, err, final error, served bool, nodes int) 
 
 // goesOnAt returns the index from which an error has its reader go on. The lowest misses nothing.
 func goesOnAt(final error) uint64 {
-	if e, ok := errors.AsType[*EpochError](final); ok {
-		return e.FirstIndex
+	if proven, refused := history.ProvenBefore(final); refused {
+		return proven
 	}
 	if e, ok := errors.AsType[*TrimmedError](final); ok {
 		return e.Oldest

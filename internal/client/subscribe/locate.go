@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -41,9 +41,10 @@ func LocateIn(ctx context.Context, source Source, since time.Time, end Position)
 	if tip.Time.UTC().Before(since) {
 		return end, nil
 	}
+	lineage := history.Of(&tip)
 	index, err := bisect(since, end.Index, func(index uint64) (stream.Signed, error) {
-		head, err := headAt(ctx, source, positionIn(tip, index))
-		if own := positionIn(tip, head.NextIndex()).Epoch; err == nil && own != 0 && own != head.EpochNumber() {
+		head, err := headAt(ctx, source, lineage.Position(index))
+		if own := lineage.Position(head.NextIndex()).Epoch; err == nil && own != 0 && own != head.EpochNumber() {
 			err = errUndoneNode
 		}
 		return head, err
@@ -51,16 +52,7 @@ func LocateIn(ctx context.Context, source Source, since time.Time, end Position)
 	if err != nil {
 		return Position{}, err
 	}
-	return positionIn(tip, index), nil
-}
-
-// positionIn returns that of an index in the history that leads to a block. Its epoch is 0 if the block does not recall it.
-func positionIn(tip stream.Signed, index uint64) Position {
-	forks := slices.Collect(tip.Branch.Forks)
-	if n := len(forks); n > 0 && index <= forks[n-1].FirstIndex && forks[n-1].Parent > tip.Epoch.Number {
-		return Position{Index: index}
-	}
-	return Position{Index: index, Epoch: tip.Epoch.NumberBefore(tip.Branch, index)}
+	return lineage.Position(index), nil
 }
 
 func bisect(since time.Time, end uint64, probe func(index uint64) (stream.Signed, error)) (uint64, error) {

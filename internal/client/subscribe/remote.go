@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/stream"
@@ -44,8 +45,8 @@ type Remote struct {
 	Logger      *slog.Logger
 	// Life ends all cursors with ErrClosed.
 	Life context.Context
-	// PresentEpoch asks the cores for the epoch that they are in. It may be nil.
-	PresentEpoch func(context.Context) (uint64, error)
+	// ReadPresent asks the cores where their history ends. It may be nil.
+	ReadPresent func(context.Context) (history.Present, error)
 	// LearnFormat has the cores at References tell Credentials which format is in force. It may be nil.
 	LearnFormat func(context.Context)
 
@@ -117,9 +118,9 @@ type remoteCursor struct {
 	served  bool
 	hearsay hearsay
 	// objectors are the nodes that have refused the position for a reason that only blocks can show. Until the next
-	// block, they are told only the index. predates says that the position is older than all that a tick recalls.
+	// block, they are told only the index. forgotten says that the position is older than all that a tick recalls.
 	objectors []int
-	predates  bool
+	forgotten bool
 	// latest is the time of the newest block so far.
 	latest stream.Time
 
@@ -139,7 +140,7 @@ func (c *remoteCursor) Skip(allBut stream.Prefixes) { c.keys = allBut }
 // one that lies, since it could call the block trimmed.
 func (c *remoteCursor) Recalls(proof stream.Proof) bool {
 	given, _ := c.from.ReadProof() // Open has checked it
-	return c.call != nil && given == proof
+	return c.call != nil && given.Proof == proof
 }
 
 func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, error) {
@@ -148,6 +149,9 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 	}
 	for {
 		block, err := c.receive(ctx, at)
+		if err == nil && block != nil {
+			err = c.checkAge(ctx, block, at)
+		}
 		if err == nil && block != nil && block.Count == 0 && block.Time <= c.latest {
 			return block, nil // A node that is cut off has its last empty block for every new call.
 		}
@@ -159,7 +163,7 @@ func (c *remoteCursor) Block(ctx context.Context, at Position) (*stream.Signed, 
 			}
 			if block != nil {
 				c.patience, c.stalls, c.surrenders, c.hearsay = c.leastPatience(), 0, 0, hearsay{}
-				c.latest, c.objectors, c.predates = max(c.latest, block.Time), nil, false
+				c.latest, c.objectors, c.forgotten = max(c.latest, block.Time), nil, false
 				return block, nil
 			}
 			continue
@@ -253,8 +257,7 @@ func (r *Remote) verify(block *stream.Signed) error {
 
 // advance returns an error unless a block is the next one.
 func (c *remoteCursor) advance(block *stream.Signed, at Position) error {
-	ofEarlierEpoch := at.Index > 1 && max(block.Epoch.Number, block.Branch.Number) < at.Epoch
-	if !Continues(block.Header, at.Index) || (ofEarlierEpoch && !c.predates) {
+	if !Continues(block.Header, at.Index) {
 		return errForged
 	}
 	c.reached = block.NextIndex()

@@ -1,7 +1,7 @@
 package subscribe
 
 // A subscription looks for the block that its proof names: once before it returns anything, and
-// again whenever its epoch is refused.
+// again whenever the forks refuse its position.
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -20,13 +21,13 @@ const searchPatience = 5 * stream.Promise
 var errOvertaken = errors.New("the history has changed during the search")
 
 // search is a look for the block of a position's last command. It outlasts a context, but not the
-// history of its doubt or its held block, since those say nothing of another.
+// history of its refusal or its held block, since those say nothing of another.
 type search struct {
 	// last is that command's index.
 	last  uint64
-	proof stream.Proof
-	// doubt is what the epoch says, or nil if it has passed.
-	doubt *doubt
+	proof history.Proof
+	// refusal is what the forks say, or nil if they admit the position.
+	refusal *history.Refusal
 	// held is a copy of the block at the position, if that has come. The cursor's loan ends with each call of Next.
 	held    *stream.Signed
 	witness *Subscription
@@ -43,19 +44,31 @@ func (s *Subscription) block(ctx context.Context) (*stream.Signed, error) {
 		}
 		block, err := s.cursor.Block(ctx, s.at)
 		if err == nil {
-			err = s.admit(block)
+			err = s.at.Prove(block.Epoch, block.Branch)
 		}
-		d, doubted := errors.AsType[*doubt](err) // another node's error is none, for that has had the proof
-		if sought := s.at.Proof != "" && (doubted || err == nil && s.unproved); !sought {
-			return block, told(err)
+		refusal, refused := errors.AsType[*history.Refusal](err) // another node's error is none, for that has had the proof
+		if !refused && (err != nil || !s.unproved) {
+			return block, err
 		}
-		proof, _ := s.at.ReadProof() // Open has checked it
-		if node, can := s.bare.(Recaller); can && !doubted && node.Recalls(proof) {
+		proof := s.proof()
+		if proof.Trail == 0 {
+			return block, history.Final(err)
+		}
+		if node, can := s.bare.(Recaller); can && !refused && node.Recalls(proof.Proof) {
 			s.unproved, s.proved = false, true
 			return block, nil
 		}
-		s.search = &search{last: s.at.Index - 1, proof: proof, doubt: d, held: block.Clone()}
+		s.search = &search{last: s.at.Index - 1, proof: proof, refusal: refusal, held: block.Clone()}
 	}
+}
+
+// proof returns that of the position. If it names no block, the node may know which one the subscriber has read.
+func (s *Subscription) proof() history.Proof {
+	proof, _ := s.at.ReadProof() // Open has checked it
+	if node, can := s.bare.(Witness); can && proof.Trail == 0 {
+		proof.Proof = node.Delivered(s.at)
+	}
+	return proof
 }
 
 // Check returns the error, if any, with which a subscription would end before its first command.
@@ -77,20 +90,12 @@ func (s *Subscription) awaited() uint64 {
 	return s.at.Index
 }
 
-func (s *Subscription) admit(block *stream.Signed) error {
-	admitted, err := s.at.Admits(block.Epoch, block.Branch)
-	if err == nil && !admitted && s.at.Index > 1 { // the node is past the subscriber's epoch, and this history never was in it
-		return &doubt{EpochError{Was: s.at.Epoch, Epoch: block.EpochNumber(), FirstIndex: 1}, lineageOf(block)}
-	}
-	return err
-}
-
 // finishSearch gives the position the epoch that its last command has now, or returns what to undo.
 // It returns neither a block nor an error if the cursor is to be asked again.
 func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, err error) {
 	q, source, in := s.search, s.beside, s.search.lineage()
 	if s.bridge.spans(q.last) {
-		source, in = s.bridge, lineage{} // An archive may be of another history than the node, and makes nobody wait.
+		source, in = s.bridge, history.Lineage{} // An archive may be of another history than the node, and makes nobody wait.
 	}
 	found, err := q.find(ctx, source, in)
 	gone, overtaken := isGone(err) || errors.Is(err, ErrEnd), errors.Is(err, errOvertaken)
@@ -99,39 +104,39 @@ func (s *Subscription) finishSearch(ctx context.Context) (held *stream.Signed, e
 	}
 	defer q.close()
 	s.search = nil
-	proved := found != nil && found.Lease.Trail == q.proof.Trail
+	proved := found != nil && q.proof.Matches(found.Header)
 	switch {
 	case overtaken:
 		return nil, nil
-	case q.doubt == nil && (proved || gone):
-	case q.doubt == nil && isMiscopied(q.proof, found.Header):
-		return nil, ErrBadProof
-	case q.doubt == nil: // nothing tells where the histories part
-		return nil, &EpochError{Was: s.at.Epoch, Epoch: q.held.EpochNumber(), FirstIndex: 1}
+	case q.refusal == nil && (proved || gone):
+	case q.refusal == nil:
+		return nil, s.at.Mismatch(found.Epoch, found.Header)
 	case proved && found.EpochNumber() != s.at.Epoch:
 		s.at.Epoch = found.EpochNumber()
 	default:
-		return nil, told(q.doubt)
+		return nil, history.Final(q.refusal)
 	}
 	s.unproved, s.proved = false, proved
 	return q.held, nil
 }
 
-func (q *search) lineage() lineage {
+func (q *search) lineage() history.Lineage {
 	if q.held != nil {
-		return lineageOf(q.held)
+		return history.Of(q.held)
 	}
-	return q.doubt.lineage
+	return q.refusal.By
 }
 
 // find returns the block that holds the last command's index, or nil if the history has gone on without it.
-func (q *search) find(ctx context.Context, source Source, in lineage) (_ *stream.Signed, err error) {
+// The zero lineage stands for any history.
+func (q *search) find(ctx context.Context, source Source, in history.Lineage) (_ *stream.Signed, err error) {
 	if q.held != nil && Holds(q.held.Header, q.last) {
 		return q.held, nil
 	}
 	from := q.last
 	if q.held == nil { // the history may end sooner, which only its newest blocks can show
-		from = min(from, max(q.doubt.FirstIndex, q.doubt.newestFork()))
+		proven, _ := history.ProvenBefore(q.refusal)
+		from = min(from, max(proven, q.refusal.By.NewestFork()))
 	}
 	for {
 		if q.witness == nil {
@@ -139,7 +144,7 @@ func (q *search) find(ctx context.Context, source Source, in lineage) (_ *stream
 				return nil, err
 			}
 		}
-		q.witness.at = in.position(q.witness.at.Index)
+		q.witness.at = in.Position(q.witness.at.Index)
 		run, err := q.witness.next(ctx)
 		if trimmed, is := errors.AsType[*TrimmedError](err); is && trimmed.Oldest <= q.last {
 			q.close()
@@ -147,7 +152,7 @@ func (q *search) find(ctx context.Context, source Source, in lineage) (_ *stream
 			continue
 		}
 		switch {
-		case isA[*EpochError](err), err == nil && in.precedes(lineageOf(run.Signed)):
+		case history.Refuses(err), err == nil && in.Number() != 0 && history.Of(run.Signed).Number() > in.Number():
 			return nil, errOvertaken
 		case err != nil:
 			return nil, err

@@ -11,6 +11,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -80,12 +81,12 @@ func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chun
 	if err != nil {
 		return nil, nil, err
 	}
-	if epoch := block.Epoch.NumberBefore(block.Branch, s.Index+1); epoch != s.Epoch {
-		return nil, nil, &EpochError{Was: s.Epoch, Epoch: epoch, FirstIndex: 1}
+	if block.Epoch.NumberBefore(block.Branch, s.Index+1) != s.Epoch { // It is of another history's snapshot.
+		return nil, nil, &TrimmedError{Index: want.Number}
 	}
 	proof := s.ProofIn(block.Header)
 	s.AddProof(&want, proof)
-	s.Proof = ProofText(proof)
+	s.Proof = history.Proof{Proof: proof}.Text()
 	if want.Branch = block.Branch; block.Header != want || len(block.Body) != s.ChunkSize(place) {
 		return nil, nil, fmt.Errorf("tidewater: wanted chunk %+v of a snapshot, got %+v", want, block.Header)
 	}
@@ -294,7 +295,7 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 		}
 	}
 	chunk, signed, err := readChunk(ctx, l.cursor, l.snapshot, l.place)
-	if isA[*TrimmedError](err) || isA[*EpochError](err) {
+	if isA[*TrimmedError](err) {
 		l.choosing, l.gapAt = true, time.Now()
 		l.misses++
 		return nil, wake.After(ctx, stream.Promise/20)
@@ -305,7 +306,7 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 		err = at.Prove(signed.Epoch, signed.Branch) // a snapshot must not hide that the reader's effects were undone
 	}
 	if err != nil {
-		return nil, told(err)
+		return nil, history.Final(err)
 	}
 	after := Position{Index: chunk.Index + 1, Epoch: chunk.Epoch, Proof: chunk.Proof}
 	if l.place == 0 {

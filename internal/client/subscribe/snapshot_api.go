@@ -104,7 +104,7 @@ func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadS
 	wait, cancel := context.WithTimeout(ctx, chunkWait)
 	defer cancel()
 	chunk, _, err := readChunk(wait, cursor, s, int(offset/stream.ChunkBytes))
-	if isA[*TrimmedError](err) || isA[*EpochError](err) {
+	if isA[*TrimmedError](err) {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no such snapshot at index %d, or no longer; start again from the newest", s.Index))
 	} else if err != nil {
 		return nil, ToConnect(err)

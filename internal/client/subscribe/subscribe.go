@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -53,27 +54,13 @@ func (e *LostError) Error() string {
 // isGone reports whether an error says that a source no longer has some commands.
 func isGone(err error) bool { return isA[*TrimmedError](err) || isA[*LostError](err) }
 
-// EpochError says that the cluster was restored, formatted or put back from copies, and that the
-// subscriber may have applied commands that the new history lacks.
-type EpochError struct {
-	// Was is the subscriber's epoch, and Epoch the cluster's.
-	Was, Epoch uint64
-	// FirstIndex is the first index at which the two histories may differ.
-	FirstIndex uint64
-}
-
-func (e *EpochError) Error() string {
-	return fmt.Sprintf("the cluster was restored from a backup, put back from copies or formatted again (epoch %d, was %d): commands from index %d on may differ; "+
-		"undo their effects and subscribe again from there, with epoch %d and no proof", e.Epoch, e.Was, e.FirstIndex, e.KeptEpoch())
-}
-
-// KeptEpoch returns that of the position at FirstIndex, or 0 if no command comes before it.
-func (e *EpochError) KeptEpoch() uint64 {
-	if e.FirstIndex <= 1 {
-		return 0
-	}
-	return e.Was
-}
+// Package history judges positions. A subscription fetches the blocks that it needs for that.
+type (
+	// Position is where a subscriber stands.
+	Position = history.Position
+	// EpochError says that the subscriber has commands to undo.
+	EpochError = history.EpochError
+)
 
 // Cursor is one reader's view of the stream. It is not safe for concurrent use.
 type Cursor interface {
@@ -102,6 +89,12 @@ type Lender interface {
 type Recaller interface {
 	// Recalls reports whether the history of its last block is known to have the block of a proof.
 	Recalls(stream.Proof) bool
+}
+
+// Witness is a Cursor whose node may have delivered the commands of a history that it has since left.
+type Witness interface {
+	// Delivered returns the proof that came with the last command before a position, or the zero one.
+	Delivered(Position) stream.Proof
 }
 
 // Source is a place to read the stream from.
@@ -138,7 +131,7 @@ func Open(source Source, from Position) (*Subscription, error) {
 	if err != nil {
 		return nil, err
 	}
-	if proof.Trail == 0 {
+	if proof == (history.Proof{}) {
 		from.Proof = ""
 	}
 	cursor, err := source.Open()
@@ -146,7 +139,7 @@ func Open(source Source, from Position) (*Subscription, error) {
 		return nil, err
 	}
 	from.Index = max(from.Index, 1)
-	s := &Subscription{source: source, beside: source, cursor: cursor, at: from, tracker: untracked{}, unproved: from.Proof != ""}
+	s := &Subscription{source: source, beside: source, cursor: cursor, at: from, tracker: untracked{}, unproved: proof.Trail != 0}
 	s.bare, s.read = cursor, Run.WellFormed
 	switch cursor := cursor.(type) {
 	case *remoteCursor:
@@ -233,7 +226,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	}
 	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof, keys: s.keys}
 	if block.Count > 0 {
-		run.Proof = ProofText(block.Proof())
+		run.Proof = history.ProofOf(block.Epoch, block.Header).Text()
 	}
 	if !stream.IsChunk(block.Number) && !s.read(run) {
 		return Run{}, fmt.Errorf("tidewater: a core has signed block %d, whose commands are malformed", block.Number)

@@ -122,7 +122,8 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 	r.rivals.askedAt, r.rivals.enteredAt = nil, now
 	r.epoch, r.tick, r.head, r.nextIndex = epoch, stream.Tick{}, 0, 0
 	r.branch, r.idle, r.offer.epoch = stream.Branch{}, nil, stream.Epoch{}
-	r.trim, r.proofs = stream.Trim{}, proofs{}
+	r.trim = stream.Trim{}
+	r.proofs.leaveHistory()
 	r.loss.Store(nil)
 	r.progress.Restart()
 	if was.Number != 0 {
@@ -160,7 +161,8 @@ func (r *Relay) admits(at subscribe.Position) (bool, error) {
 	askedAt, known := r.rivals.askedAt[at.Epoch]
 	switch {
 	case at.Epoch == r.rivals.abandoned.Number, at.Epoch == r.rivals.abandonedBranch.Number, known && r.rivals.tickedAt-max(askedAt, r.rivals.tickingAt) > rivalPatience:
-		return false, &subscribe.EpochError{Was: at.Epoch, Epoch: max(r.epoch.Number, r.branch.Number), FirstIndex: 1}
+		err := at.Prove(r.epoch, r.branch) // the reader's later history was given up
+		return err == nil, err
 	case !known:
 		if len(r.rivals.askedAt) == 0 || len(r.rivals.askedAt) >= maxAskedEpochs {
 			r.rivals.askedAt = map[uint64]time.Duration{}

@@ -102,7 +102,7 @@ func (r *Relay) receive(id gossip.Conn, l *link, in incoming) error {
 			if !stream.IsChunk(f.piece.Number) {
 				r.reach(now, f.piece.Number, f.piece.NextIndex(), f.piece.Branch)
 				r.noteIdle(&f.piece.Signed)
-				r.proofs.note(f.piece.Proof())
+				r.proofs.note(&f.piece.Signed)
 				r.alertSkippers(f.piece)
 			}
 			r.config.Trace(trace.Event{

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +10,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/stream"
@@ -116,10 +116,8 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 // undoneFrom judges an application's position as a subscription from there is judged. The caller holds the mutex.
 func (r *Relay) undoneFrom(at progress.Position) uint64 {
 	_, err := r.admits(subscribe.Position{Index: at.Index, Epoch: at.Epoch})
-	if undo, is := errors.AsType[*subscribe.EpochError](err); is {
-		return undo.FirstIndex
-	}
-	return 0
+	proven, _ := history.ProvenBefore(err)
+	return proven
 }
 
 func lanes(list []int) []uint32 {

@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -55,7 +56,7 @@ func (r *Relay) withholds(at subscribe.Position, err error) bool {
 	}
 	now := r.lock()
 	defer r.unlock()
-	_, undo := errors.AsType[*subscribe.EpochError](err) // Every restore ends a silence, and its readers must hear at once.
+	undo := history.Refuses(err) // Every restore ends a silence, and its readers must hear at once.
 	return r.outOfTouch(now) || r.source == nil && !r.trust.heard || now < r.trust.sureAt && (r.trust.starting || !undo)
 }
 

@@ -46,11 +46,7 @@ func (c *Core) joinRead() *readRound {
 // endReads is for a caller that holds mu.
 func (c *Core) endReads(answer paxos.ReadIndex) {
 	for len(c.reads) > 0 && c.reads[0].number <= answer.Round {
-		last := c.seq.Last()
-		c.reads[0].at = current.Index{
-			Index: answer.Index, Epoch: answer.Epoch, LeaseTime: last.Lease.Time, Restores: last.Restores,
-			NextEpoch: max(answer.Epoch, last.Branch.Number), SoleEpoch: last.SoleEpoch(answer.Epoch),
-		}
+		c.reads[0].at = current.IndexAfter(c.machine.View().Me().Epoch, c.seq.Last())
 		close(c.reads[0].done)
 		c.reads = c.reads[1:]
 	}

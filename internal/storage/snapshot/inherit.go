@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 )
 
 // inheritSnapshot puts the core's snapshot of format 2, if it has one, into the log.
@@ -22,7 +23,7 @@ func (k *Keeper) inheritSnapshot(ctx context.Context) {
 		if err == nil {
 			err = k.decide(ctx, facts.Inherit{Snapshot: old})
 		}
-		if _, undone := errors.AsType[*subscribe.EpochError](err); undone || errors.Is(err, publish.ErrAhead) {
+		if history.Refuses(err) || errors.Is(err, publish.ErrAhead) {
 			k.Logger.Warn("dropping a snapshot of commands that the cluster's history does not have", "index", old.Index)
 			err = nil
 		}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -80,22 +81,25 @@ func Place(log *store.Log, next subscribe.Position) (none facts.Snapshot, _ erro
 	if err != nil {
 		return none, err
 	}
-	current := log.Epoch()
-	if own := current.NumberBefore(branch, index+1); next.Epoch > own && next.Prove(current, log.Last().Branch) == nil {
-		next.Epoch = own // It is from a read index, and names the branch that begins there.
+	current, logged := log.Epoch(), proofAt(log, index)
+	placed := facts.Snapshot{Branch: branch, Proof: cmp.Or(logged, given.Proof)}
+	if given.Trail != 0 && given.Proof == logged {
+		return placed, nil
 	}
-	logged := proofAt(log, index)
-	proof := cmp.Or(logged, given)
-	switch admitted, err := next.Admits(current, branch); {
-	case given.Trail != 0 && given == logged:
-	case err != nil:
-		return none, err
+	// The newest block recalls the latest forks, and the snapshot's own block the earlier ones.
+	refusal := next.Prove(current, log.Last().Branch)
+	if _, unknown := errors.AsType[*history.UnknownHistoryError](refusal); unknown {
+		refusal = next.Prove(current, branch)
+	}
+	switch {
+	case refusal != nil:
+		return none, refusal
 	case index > last:
 		return none, fmt.Errorf("%w: it is at index %d, and the log ends at %d", publish.ErrAhead, index, last)
-	case !admitted || given.Trail != 0 && given != proof:
-		return none, &subscribe.EpochError{Was: next.Epoch, Epoch: current.NumberBefore(branch, index+1), FirstIndex: 1}
+	case given.Trail != 0 && given.Proof != placed.Proof:
+		return none, &history.UnknownHistoryError{Was: next.Epoch, Epoch: current.NumberBefore(branch, index+1)}
 	}
-	return facts.Snapshot{Branch: branch, Proof: proof}, nil
+	return placed, nil
 }
 
 // proofAt returns the proof of a command's block, or the zero one if the log cannot give that.

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -105,7 +106,7 @@ func (k *Keeper) Publish(ctx context.Context, a Heading, body io.Reader, sha256 
 		return subscribe.Snapshot{}, err
 	}
 	told := k.readers(published)
-	told.Proof = subscribe.ProofText(published.Proof)
+	told.Proof = history.Proof{Proof: published.Proof}.Text()
 	return told, k.explain(k.propose(ctx, published), published.Snapshot)
 }
 

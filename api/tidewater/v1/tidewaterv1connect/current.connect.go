@@ -124,7 +124,8 @@ func (UnimplementedIndexServiceHandler) ReadIndex(context.Context, *connect.Requ
 type AwaitServiceClient interface {
 	// Await returns once a named subscription has applied an index at every receiver that is expected to have it, or
 	// else at the timeout, with those that have not. It fails with NOT_FOUND if none is expected, with UNAVAILABLE
-	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone.
+	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone,
+	// or an UnknownHistory detail if the cluster does not recall its epoch.
 	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
 }
@@ -163,7 +164,8 @@ func (c *awaitServiceClient) Await(ctx context.Context, req *connect.Request[v1.
 type AwaitServiceHandler interface {
 	// Await returns once a named subscription has applied an index at every receiver that is expected to have it, or
 	// else at the timeout, with those that have not. It fails with NOT_FOUND if none is expected, with UNAVAILABLE
-	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone.
+	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone,
+	// or an UnknownHistory detail if the cluster does not recall its epoch.
 	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
 }

@@ -4,6 +4,7 @@ package commands
 import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -21,7 +22,7 @@ type Filter struct {
 func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command {
 	c := tidewater.Command{
 		Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC(),
-		Restores: block.Restores, Proof: subscribe.ProofText(block.Proof()), Format: int(block.Format),
+		Restores: block.Restores, Proof: history.ProofOf(epoch, block.Header).Text(), Format: int(block.Format),
 	}
 	f.batch = f.batch[:0]
 	for index, e := range block.Commands {

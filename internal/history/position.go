@@ -1,0 +1,46 @@
+package history
+
+import "tidewater.example/tidewater/internal/stream"
+
+// Position is where a reader stands. It identifies all commands before it.
+type Position struct {
+	// Index is the next index wanted, at least 1.
+	Index uint64
+	// Epoch is that of the commands before Index, or 0 if unknown.
+	Epoch uint64
+	// Proof is the text of the Proof of the command before Index, or empty.
+	Proof string
+}
+
+// Prove is Judge for callers that pass on an error. It returns nil, or a *Refusal.
+func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
+	l := Lineage{epoch, branch}
+	switch verdict := l.Judge(p); verdict.Answer {
+	case Same:
+		return nil
+	case Undone:
+		return &Refusal{l, NewEpochError(p.Epoch, l.Number(), verdict.Kept)}
+	default:
+		return &Refusal{l, &UnknownHistoryError{Was: p.Epoch, Epoch: l.Number()}}
+	}
+}
+
+// Admits is Prove for a node that is about to serve the block at the position. Without an error, false means not
+// yet: the node may be behind. A position that the lineage Forgets passes, so the block's own must judge it next.
+func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error) {
+	l := Lineage{epoch, branch}
+	if l.Ahead(p) {
+		return false, nil
+	}
+	if l.Forgets(p) {
+		return true, nil
+	}
+	err := p.Prove(epoch, branch)
+	return err == nil, err
+}
+
+// acceptsAny is also for a chunk's number, which is no place in a history: its reader checks the chunk's epoch.
+func (p Position) acceptsAny(epoch stream.Epoch) bool {
+	formatted := epoch.Parent == 0 && epoch.Number != stream.FirstEpoch
+	return p.Epoch == 0 || stream.IsChunk(p.Index) || p.Epoch == stream.FirstEpoch && formatted
+}
