@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/archive"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/operator/progress"
@@ -120,7 +121,7 @@ func (s *saga) grow() {
 		s.positions = append(s.positions, at)
 		at.Epoch = s.log.Charter().Epoch.NumberBefore(last.Branch, at.Index)
 		s.positions = append(s.positions, at)
-		at.Proof = subscribe.ProofText(last.Proof())
+		at.Proof = history.Proof{Proof: last.Proof()}.Text()
 		s.positions = append(s.positions, at)
 	}
 }

@@ -12,18 +12,23 @@ type Present struct {
 	LastEpoch, NextEpoch uint64
 }
 
-// PresentAfter returns the Present of a history that ends with a block.
-func PresentAfter(epoch stream.Epoch, last stream.Header) Present {
-	l, next := Lineage{epoch, last.Branch}, last.NextIndex()
-	p := Present{LastEpoch: epoch.NumberBefore(l.Branch, next), NextEpoch: l.Number()}
-	p.Index, p.Epoch = next, p.LastEpoch
-	if p.NextEpoch > p.LastEpoch {
-		p.Epoch = max(l.forkNumber(next), p.LastEpoch+1)
-	}
-	if last.Format >= stream.Format7 {
+// Present returns that of the history, if it ends before the index next and has a format in force.
+func (l Lineage) Present(next uint64, format stream.Format) Present {
+	p := Present{LastEpoch: l.Epoch.NumberBefore(l.Branch, next), NextEpoch: l.Number()}
+	p.Index, p.Epoch = next, l.PresentEpoch(next)
+	if format >= stream.Format7 {
 		p.Proof = l.proofAt(next)
 	}
 	return p
+}
+
+// PresentEpoch returns the epoch of the Present of the history, if it ends before the index next.
+func (l Lineage) PresentEpoch(next uint64) uint64 {
+	last := l.Epoch.NumberBefore(l.Branch, next)
+	if l.Number() == last {
+		return last
+	}
+	return max(l.forkNumber(next), last+1) // v0.5.0 may have drawn the very next number for the branch
 }
 
 // Has reports whether the present's proof shows that its history has all commands before a position.

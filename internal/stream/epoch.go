@@ -75,8 +75,9 @@ func DrawEpoch(now time.Time, random uint64) uint64 {
 }
 
 // DrawAbove returns a drawn number if it is above floor. If a clock has gone back and
-// it is not, it returns one just above floor, with the same randomness.
-func DrawAbove(floor, drawn uint64) uint64 { return max(drawn, floor+1+drawn%(1<<EpochRandomBits)) }
+// it is not, it returns one just above floor, with the same randomness. It never returns floor+1,
+// since the number below a branch's names the place where that begins.
+func DrawAbove(floor, drawn uint64) uint64 { return max(drawn, floor+2+drawn%(1<<EpochRandomBits)) }
 
 // Append appends the encoding of e: its three numbers as uvarints, and any earlier forks as in a Branch.
 func (e Epoch) Append(b []byte) []byte {

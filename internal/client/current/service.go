@@ -31,10 +31,10 @@ type Index struct {
 	Restores  uint64
 }
 
-// IndexAfter returns the read index of a history that ends with a block.
-func IndexAfter(epoch stream.Epoch, last stream.Header) Index {
-	next := history.PresentAfter(epoch, last)
-	return Index{Index: next.Index - 1, Next: next, LeaseTime: last.Lease.Time, Restores: last.Restores}
+// IndexAt returns a core's read index. last is its newest block, which the command at the index may be yet to follow.
+func IndexAt(index uint64, epoch stream.Epoch, last stream.Header) Index {
+	next := history.Lineage{Epoch: epoch, Branch: last.Branch}.Present(index+1, last.Format)
+	return Index{Index: index, Next: next, LeaseTime: last.Lease.Time, Restores: last.Restores}
 }
 
 // ReadFunc waits for a read index as long as ctx lasts.

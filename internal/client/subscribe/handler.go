@@ -214,7 +214,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			outletOf(ctx).hold(len(run.Chunk.Data))
 			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.kept()}), nil
 		}
-		if err != nil || run.Chunk != nil || (len(p.commands) > 0 && res.Epoch != run.presentEpoch()) {
+		if err != nil || run.Chunk != nil || (len(p.commands) > 0 && res.Epoch != presentEpoch(run)) {
 			break
 		}
 		p.setTimes(run)
@@ -254,13 +254,13 @@ func (s *Subscription) tellPosition(page *v1.ReadResponse, run Run) {
 	if run.Count > 0 || s.proved || run.From == 1 || page.Epoch == 0 {
 		page.Epoch, page.Proof = run.EpochNumber(), run.Proof
 	}
-	if epoch := run.presentEpoch(); epoch != page.Epoch {
+	if epoch := presentEpoch(run); epoch != page.Epoch {
 		page.CurrentEpoch = epoch
 	}
 }
 
-// presentEpoch returns the epoch that a read index has, if the history ends with the run.
-func (r Run) presentEpoch() uint64 { return history.PresentAfter(r.Epoch, r.Header).Epoch }
+// presentEpoch returns that of a read index, if the history ends with a run.
+func presentEpoch(run Run) uint64 { return history.Of(run.Signed).PresentEpoch(run.NextIndex()) }
 
 // nextOrDoubt follows a wait that has left a page empty. Unless the page has moved across other keys, it would say that
 // the stream is idle. So while the node owes the reader something, the call goes on until that comes or the page can say why not.

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
@@ -89,7 +90,7 @@ func TestAStreamThatResumesWithAProofGetsItsOwnCommands(t *testing.T) {
 		api := serve(t, subscribe.Handler{Source: &thinDepot{fetch: 3 * time.Second}}) // Keepalives go out during the search.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		from := &v1.SubscribeRequest{FromIndex: 5, Epoch: 20, Proof: subscribe.ProofText(numbered(4).Proof())}
+		from := &v1.SubscribeRequest{FromIndex: 5, Epoch: 20, Proof: history.Proof{Proof: numbered(4).Proof()}.Text()}
 		call, err := api.Subscribe(ctx, connect.NewRequest(from))
 		if err != nil {
 			t.Fatal(err)

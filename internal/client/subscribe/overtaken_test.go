@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -41,8 +42,8 @@ func TestARestoreDuringTheSearchForAProofIsToldExactly(t *testing.T) {
 	for _, c := range []struct{ before, during uint64 }{{0, 1}, {0, 4}, {3, 1}} {
 		synctest.Test(t, func(t *testing.T) {
 			depot := &restarted{rewritten: rewritten{checks: true, now: 4}}
-			depot.set(history{0, []uint64{1, 2, 3, 4, 5}})
-			s, _ := subscribe.Open(depot, subscribe.Position{Index: 6, Epoch: 20, Proof: subscribe.ProofText(depot.blocks[4].Proof())})
+			depot.set(past{0, []uint64{1, 2, 3, 4, 5}})
+			s, _ := subscribe.Open(depot, subscribe.Position{Index: 6, Epoch: 20, Proof: history.Proof{Proof: depot.blocks[4].Proof()}.Text()})
 			defer s.Close()
 			if c.before > 0 {
 				depot.restore(c.before)

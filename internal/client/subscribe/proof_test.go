@@ -3,12 +3,13 @@ package subscribe_test
 import (
 	"context"
 	"errors"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/internal/client/subscribe"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -49,15 +50,18 @@ func (r *rewritten) Block(ctx context.Context, at subscribe.Position) (*stream.S
 	return nil, ctx.Err()
 }
 
-// history is the trails of some blocks, and the branch that the third begins, if any.
-type history struct {
+// past is the trails of some blocks, and the branch that the third begins, if any.
+type past struct {
 	branch uint64
 	trails []uint64
 }
 
 const blackout, laterBlackout, vouch = 30, 40, 31
 
-func (r *rewritten) set(to history) {
+// unknown stands for an *UnknownHistoryError, in place of the index from which to undo.
+const unknown = math.MaxUint64
+
+func (r *rewritten) set(to past) {
 	r.blocks = nil
 	for i, trail := range to.trails {
 		n := uint64(i + 1)
@@ -81,28 +85,38 @@ func next(t *testing.T, s *subscribe.Subscription) (run subscribe.Run, err error
 	return run, err
 }
 
+func undoneFrom(err error) uint64 {
+	switch err := err.(type) { //nolint:errorlint // programs may assert the type
+	case *subscribe.EpochError:
+		return err.FirstIndex
+	case *history.UnknownHistoryError:
+		return unknown
+	}
+	return 0
+}
+
 func TestAPositionProvesItsHistory(t *testing.T) {
-	read, same := history{0, []uint64{1, 2, 3, 4}}, []uint64{1, 2, 3, 4, 5}
+	read, same := past{0, []uint64{1, 2, 3, 4}}, []uint64{1, 2, 3, 4, 5}
 	for name, c := range map[string]struct {
-		before, after history
+		before, after past
 		source        rewritten
 		// undo is 0 if the reader goes on.
 		undo       uint64
 		onlyStored bool
 	}{
-		"the same commands, told by the node":  {read, history{blackout, same}, rewritten{checks: true}, 0, false},
-		"the same commands, told by the block": {read, history{blackout, same}, rewritten{}, 0, false},
-		"the same, renamed twice":              {history{blackout, read.trails}, history{laterBlackout, same}, rewritten{checks: true}, 0, false},
-		"the same, trimmed up to the last":     {read, history{blackout, same}, rewritten{checks: true, oldest: 4}, 0, false},
-		"the same, all trimmed":                {read, history{blackout, same}, rewritten{checks: true, oldest: 5}, 3, false},
-		"the same epoch, all trimmed":          {read, history{0, same}, rewritten{checks: true, oldest: 5}, 0, false},
-		"another last command":                 {read, history{blackout, []uint64{1, 2, 3, 9, 5}}, rewritten{checks: true}, 3, false},
-		"another, told by the block":           {read, history{blackout, []uint64{1, 2, 8, 9, 5}}, rewritten{}, 3, false},
-		"a history that ends too soon":         {read, history{blackout, same[:3]}, rewritten{checks: true, now: 9}, 3, false},
-		"one whose clocks have gone back":      {read, history{blackout, same[:3]}, rewritten{checks: true, now: 3}, 3, false},
-		"blocks of format 2":                   {history{0, make([]uint64, 4)}, history{blackout, []uint64{0, 0, 0, 0, 5}}, rewritten{checks: true}, 3, false},
-		"others after a vouch":                 {read, history{vouch, []uint64{1, 2, 8, 9, 5}}, rewritten{checks: true}, 3, false},
-		"others in the same epoch":             {read, history{0, []uint64{1, 2, 8, 9, 5}}, rewritten{checks: true}, 1, true},
+		"the same commands, told by the node":  {read, past{blackout, same}, rewritten{checks: true}, 0, false},
+		"the same commands, told by the block": {read, past{blackout, same}, rewritten{}, 0, false},
+		"the same, renamed twice":              {past{blackout, read.trails}, past{laterBlackout, same}, rewritten{checks: true}, 0, false},
+		"the same, trimmed up to the last":     {read, past{blackout, same}, rewritten{checks: true, oldest: 4}, 0, false},
+		"the same, all trimmed":                {read, past{blackout, same}, rewritten{checks: true, oldest: 5}, 3, false},
+		"the same epoch, all trimmed":          {read, past{0, same}, rewritten{checks: true, oldest: 5}, 0, false},
+		"another last command":                 {read, past{blackout, []uint64{1, 2, 3, 9, 5}}, rewritten{checks: true}, 3, false},
+		"another, told by the block":           {read, past{blackout, []uint64{1, 2, 8, 9, 5}}, rewritten{}, 3, false},
+		"a history that ends too soon":         {read, past{blackout, same[:3]}, rewritten{checks: true, now: 9}, 3, false},
+		"one whose clocks have gone back":      {read, past{blackout, same[:3]}, rewritten{checks: true, now: 3}, 3, false},
+		"blocks of format 2":                   {past{0, make([]uint64, 4)}, past{blackout, []uint64{0, 0, 0, 0, 5}}, rewritten{checks: true}, 3, false},
+		"others after a vouch":                 {read, past{vouch, []uint64{1, 2, 8, 9, 5}}, rewritten{checks: true}, 3, false},
+		"others in the same epoch":             {read, past{0, []uint64{1, 2, 8, 9, 5}}, rewritten{checks: true}, unknown, true},
 	} {
 		for _, stored := range []bool{true, c.onlyStored} {
 			synctest.Test(t, func(t *testing.T) {
@@ -120,8 +134,7 @@ func TestAPositionProvesItsHistory(t *testing.T) {
 				*source, source.open = c.source, 1
 				source.set(c.after)
 				run, err := next(t, s)
-				undo, told := err.(*subscribe.EpochError) //nolint:errorlint // programs may assert the type
-				if c.undo == 0 && (err != nil || run.From != 5 || run.Branch.Number != c.after.branch) || c.undo > 0 && (!told || undo.FirstIndex != c.undo) {
+				if undoneFrom(err) != c.undo || c.undo == 0 && (err != nil || run.From != 5 || run.Branch.Number != c.after.branch) {
 					t.Errorf("%s, stored %v: got %+v, %v", name, stored, run, err)
 				}
 				if s.Close(); source.open != 0 {
@@ -134,14 +147,14 @@ func TestAPositionProvesItsHistory(t *testing.T) {
 
 func TestAProofSpeaksOnlyForThePositionsAfterItsCommands(t *testing.T) {
 	proof := stream.Proof{FirstIndex: 5, Count: 2, Time: 1 << 60, Trail: 9}
-	text := subscribe.ProofText(proof)
+	text := history.Proof{Proof: proof}.Text()
 	for at, speaks := range map[subscribe.Position]bool{{5, 20, text}: false, {6, 20, text}: true, {7, 20, text}: true, {8, 20, text}: false, {6, 0, text}: false} {
-		if got, err := at.ReadProof(); err != nil || (got == proof) != speaks {
+		if got, err := at.ReadProof(); err != nil || (got.Proof == proof) != speaks {
 			t.Errorf("%+v has the proof %+v and the error %v", at, got, err)
 		}
 	}
 	for _, bad := range []string{text[:len(text)-2], text + "AAAA", "B" + text[1:], "null", " " + text} {
-		if _, err := subscribe.Open(&rewritten{}, subscribe.Position{Index: 6, Epoch: 20, Proof: bad}); !errors.Is(err, subscribe.ErrBadProof) {
+		if _, err := subscribe.Open(&rewritten{}, subscribe.Position{Index: 6, Epoch: 20, Proof: bad}); !errors.Is(err, history.ErrBadProof) {
 			t.Errorf("the proof %q gave %v", bad, err)
 		}
 	}
@@ -149,33 +162,22 @@ func TestAProofSpeaksOnlyForThePositionsAfterItsCommands(t *testing.T) {
 
 func TestAChangedProofNeverSaysToUndo(t *testing.T) {
 	source := &rewritten{checks: true}
-	source.set(history{0, []uint64{1, 2, 3}})
+	source.set(past{0, []uint64{1, 2, 3}})
 	for _, block := range source.blocks {
 		block.Format, block.Body = stream.Format5, stream.AppendCommand(stream.AppendSender(nil, 1, "app", nil), 1, nil, nil)
 	}
-	text, refused := subscribe.ProofText(source.blocks[1].Proof()), 0
+	text, refused := history.Proof{Proof: source.blocks[1].Proof()}.Text(), 0
 	for i := range text {
 		at := subscribe.Position{Index: 3, Epoch: 20, Proof: text[:i] + "w" + text[i+1:]}
 		err := subscribe.Check(t.Context(), source, at)
 		if err == nil {
 			continue
 		}
-		if refused++; !errors.Is(subscribe.FinalError(subscribe.ToConnect(err), at), subscribe.ErrBadProof) {
+		if refused++; !errors.Is(subscribe.FinalError(subscribe.ToConnect(err), at), history.ErrBadProof) {
 			t.Errorf("with character %d changed: %v", i, err)
 		}
 	}
 	if refused < len(text)/2 {
 		t.Errorf("only %d of %d were refused", refused, len(text))
 	}
-}
-
-func TestARestoreUndoesNothingOfItsBackupForAReaderOfALaterBlackout(t *testing.T) {
-	const blackout = 70
-	restored := stream.Epoch{Number: 20, FirstIndex: 1}.Restored(3)
-	restored.Number = 80
-	_, err := subscribe.Position{Index: 5, Epoch: blackout}.Admits(restored, stream.Branch{})
-	if undo, is := errors.AsType[*subscribe.EpochError](err); is && undo.FirstIndex == 3 {
-		err = nil
-	}
-	knownbug.Always(t, "A reader whose epoch the cluster does not recall is told to undo everything", err)
 }

@@ -10,6 +10,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -44,7 +45,7 @@ func TestAPollerThatPausesGetsABlockThatOutlastsItsCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		depot := &thinDepot{fetch: 8 * time.Second}
 		api := serveThin(t, depot)
-		request := &v1.ReadRequest{FromIndex: 5, Epoch: 20, Proof: subscribe.ProofText(numbered(4).Proof())}
+		request := &v1.ReadRequest{FromIndex: 5, Epoch: 20, Proof: history.Proof{Proof: numbered(4).Proof()}.Text()}
 		var commands []*v1.Command
 		for calls := 0; calls < 4 && commands == nil; calls++ {
 			began := time.Now()
@@ -72,7 +73,7 @@ func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
 			block.Epoch = stream.Epoch{Number: 70, Parent: 20, FirstIndex: 4}
 		}
 		api := serve(t, subscribe.Handler{Source: source, End: func() uint64 { return 4 }})
-		proof := subscribe.ProofText(source.blocks[2].Proof())
+		proof := history.Proof{Proof: source.blocks[2].Proof()}.Text()
 		page := readPage(t, api, &v1.ReadRequest{FromIndex: 4, Epoch: 20, Proof: proof})
 		if page.GetEpoch() != 70 || page.GetProof() != proof || page.GetStale() {
 			t.Errorf("got %v", page)

@@ -109,19 +109,14 @@ func TestAReaderFromAReadIndexUndoesOnlyWhatIsUndone(t *testing.T) {
 			}
 			_, err = c.dial().Submit(c.ctx, []byte("new"))
 			c.must(err)
-			var needless error
 			depot := c.startDepot("depot", "")
 			for _, reader := range []tidewater.Reader{depot.Reader, c.subscriber(depot.Addr()).Reader, c.subscriber(c.addresses[0]).Reader} {
 				next, err := c.first(reader, at)
 				undo, told := errors.AsType[*tidewater.EpochError](err)
-				switch {
-				case told && undo.FirstIndex == 1:
-					needless = err
-				case scene.undoes && (!told || undo.FirstIndex != 2), !scene.undoes && (err != nil || next.Index != 2):
+				if scene.undoes && (!told || undo.FirstIndex != 2) || !scene.undoes && (err != nil || next.Index != 2) {
 					t.Errorf("a reader from %+v gets index %d and %v", at, next.Index, err)
 				}
 			}
-			knownbug.Always(t, "A reader that starts at a read index after a blackout can be told to undo everything", needless)
 		})
 	}
 }
