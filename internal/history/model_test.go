@@ -42,7 +42,7 @@ func (m moment) positions() []history.Position {
 		index := uint64(i + 1)
 		block := stream.Header{Format: stream.Format7, FirstIndex: index, Count: 1, Branch: c.branch, Lease: stream.LeaseClock{Trail: c.id}}
 		all = append(all, history.Position{
-			Index: index + 1, Epoch: m.Epoch.NumberBefore(c.branch, index+1), Proof: history.ProofOf(m.Epoch, block).Text(),
+			Index: index + 1, Epoch: m.Epoch.NumberBefore(c.branch, index+1), Proof: proofOf(m.Epoch, block),
 		})
 	}
 	return all

@@ -28,17 +28,16 @@ const (
 type Proof struct {
 	// Proof names the block. Its Trail is 0 in the proof of a read index or of an undo, which have only forks.
 	stream.Proof
-	// Lineage is the zero one for a block from before format 7, and for a snapshot.
+	// Lineage is the zero one for a block from before format 7.
 	Lineage Lineage
 }
 
-// ProofOf returns that of a block's commands. Nodes of v0.5.0 refuse a lineage, so it has none before format 7.
-func ProofOf(epoch stream.Epoch, block stream.Header) Proof {
-	proof := Proof{Proof: block.Proof()}
-	if block.Format >= stream.Format7 && proof.Trail != 0 {
-		proof.Lineage = Lineage{epoch, block.Branch}
+// ProofText returns the text of the proof of a block with this lineage.
+func (l Lineage) ProofText(block stream.Proof) string {
+	if !block.Forks {
+		l = Lineage{}
 	}
-	return proof
+	return Proof{block, l}.Text()
 }
 
 // proofAt returns the text of a proof that has only the forks, for the position at an index.

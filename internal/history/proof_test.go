@@ -11,11 +11,15 @@ import (
 
 const founded, blackout, restored = 20 << 20, 70 << 20, 80 << 20
 
+func proofOf(epoch stream.Epoch, block stream.Header) string {
+	return history.Lineage{Epoch: epoch, Branch: block.Branch}.ProofText(block.Proof())
+}
+
 // afterBlackout returns a position whose last command is at index 4, in a branch that begins there.
 func afterBlackout(format stream.Format) history.Position {
 	block := stream.Header{Format: format, Number: 4, FirstIndex: 4, Count: 1, Time: 1 << 50, Lease: stream.LeaseClock{Time: 1, Trail: 9}}
 	block.Branch = block.Branch.Next(blackout, block)
-	return history.Position{Index: 5, Epoch: blackout, Proof: history.ProofOf(stream.Epoch{Number: founded, FirstIndex: 1}, block).Text()}
+	return history.Position{Index: 5, Epoch: blackout, Proof: proofOf(stream.Epoch{Number: founded, FirstIndex: 1}, block)}
 }
 
 func TestARestoreUndoesNothingOfItsBackupForAReaderOfALaterBlackout(t *testing.T) {
@@ -36,7 +40,7 @@ func TestAProofBeforeFormat7IsAsEarlierReleasesGaveIt(t *testing.T) {
 	const stored = "AQMB4bWjqIuNmQN5-Hs-X6pQ2A"
 	proof, err := history.Position{Index: 4, Epoch: founded, Proof: stored}.ReadProof()
 	block := stream.Header{Format: stream.Format6, FirstIndex: 3, Count: 1, Time: proof.Time, Lease: stream.LeaseClock{Trail: proof.Trail}}
-	if text := history.ProofOf(stream.Epoch{Number: founded}, block).Text(); err != nil || text != stored {
+	if text := proofOf(stream.Epoch{Number: founded}, block); err != nil || text != stored {
 		t.Errorf("got %q and %v", text, err)
 	}
 	if present := (history.Lineage{Epoch: stream.Epoch{Number: founded}}).Present(4, stream.Format6); present.Proof != "" {
@@ -67,7 +71,7 @@ func TestTheLongestProofHasAtMost512Characters(t *testing.T) {
 		epoch.Number = number
 		block.Branch = block.Branch.Next(number, block)
 	}
-	if text := history.ProofOf(epoch, block).Text(); len(text) > 512 {
+	if text := proofOf(epoch, block); len(text) > 512 {
 		t.Errorf("it has %d", len(text))
 	}
 }

@@ -148,7 +148,13 @@ func TestAPositionProvesItsHistory(t *testing.T) {
 func TestAProofSpeaksOnlyForThePositionsAfterItsCommands(t *testing.T) {
 	proof := stream.Proof{FirstIndex: 5, Count: 2, Time: 1 << 60, Trail: 9}
 	text := history.Proof{Proof: proof}.Text()
-	for at, speaks := range map[subscribe.Position]bool{{5, 20, text}: false, {6, 20, text}: true, {7, 20, text}: true, {8, 20, text}: false, {6, 0, text}: false} {
+	for at, speaks := range map[subscribe.Position]bool{
+		{Index: 5, Epoch: 20, Proof: text}: false,
+		{Index: 6, Epoch: 20, Proof: text}: true,
+		{Index: 7, Epoch: 20, Proof: text}: true,
+		{Index: 8, Epoch: 20, Proof: text}: false,
+		{Index: 6, Epoch: 0, Proof: text}:  false,
+	} {
 		if got, err := at.ReadProof(); err != nil || (got.Proof == proof) != speaks {
 			t.Errorf("%+v has the proof %+v and the error %v", at, got, err)
 		}

@@ -68,7 +68,7 @@ func TestAPollerThatPausesGetsABlockThatOutlastsItsCalls(t *testing.T) {
 func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &rewritten{checks: true, now: 9}
-		source.set(history{0, []uint64{1, 2, 3}})
+		source.set(past{0, []uint64{1, 2, 3}})
 		for _, block := range source.blocks {
 			block.Epoch = stream.Epoch{Number: 70, Parent: 20, FirstIndex: 4}
 		}
@@ -92,7 +92,7 @@ func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
 func TestAnEmptyPageGivesAnEpochToAPositionThatHasNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &rewritten{checks: true, now: 9}
-		source.set(history{0, []uint64{1, 2, 3}})
+		source.set(past{0, []uint64{1, 2, 3}})
 		api := serve(t, subscribe.Handler{Source: source, End: func() uint64 { return 4 }})
 		if page := readPage(t, api, &v1.ReadRequest{FromIndex: 4}); page.GetEpoch() != 20 {
 			t.Errorf("got %v", page)

@@ -86,7 +86,7 @@ func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chun
 	}
 	proof := s.ProofIn(block.Header)
 	s.AddProof(&want, proof)
-	s.Proof = history.Proof{Proof: proof}.Text()
+	s.Proof = history.Of(block).ProofText(proof)
 	if want.Branch = block.Branch; block.Header != want || len(block.Body) != s.ChunkSize(place) {
 		return nil, nil, fmt.Errorf("tidewater: wanted chunk %+v of a snapshot, got %+v", want, block.Header)
 	}

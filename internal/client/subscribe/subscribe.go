@@ -226,7 +226,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 	}
 	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof, keys: s.keys}
 	if block.Count > 0 {
-		run.Proof = history.ProofOf(block.Epoch, block.Header).Text()
+		run.Proof = history.Of(block).ProofText(block.Proof())
 	}
 	if !stream.IsChunk(block.Number) && !s.read(run) {
 		return Run{}, fmt.Errorf("tidewater: a core has signed block %d, whose commands are malformed", block.Number)

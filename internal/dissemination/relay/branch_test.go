@@ -66,7 +66,7 @@ func TestReceiversLeaveABranchThatIsUndone(t *testing.T) {
 			f.commit(4, 5)
 			for i, r := range receivers {
 				err := undone[i].failure()
-				if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || e.Was != 5 || e.FirstIndex != 1 {
+				if e, ok := errors.AsType[*tidewater.UnknownHistoryError](err); !ok || e.Was != 5 { // These blocks have no proofs.
 					t.Fatalf("got %v", err)
 				}
 				f.app(r, tidewater.Position{Index: 6, Epoch: 1}).readTo(f.last, branch)

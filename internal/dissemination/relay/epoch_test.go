@@ -33,7 +33,7 @@ func testNobodyIsStrandedInALaterEpochThatHasNoMajority(t *testing.T) {
 	f.commit(4, 5)
 	for _, a := range append(stranded, f.app(f.subscriber(f.Addresses[0]), stored), f.app(f.receiver(), stored)) {
 		err := a.failure()
-		if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || *e != (tidewater.EpochError{Was: 2, Epoch: 1, FirstIndex: 1}) {
+		if e, ok := errors.AsType[*tidewater.UnknownHistoryError](err); !ok || *e != (tidewater.UnknownHistoryError{Was: 2, Epoch: 1}) {
 			t.Fatalf("got %v", err)
 		}
 	}

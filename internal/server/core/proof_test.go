@@ -17,6 +17,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
@@ -85,7 +86,7 @@ func testAStoredPositionOutlastsABlackoutThatCostsADisk(t *testing.T) {
 	c := newCluster(t, 3)
 	stored, _ := c.rename()
 	published, err := c.dial().PublishSnapshot(c.ctx, stored, strings.NewReader("state"))
-	if c.must(err); published.Proof != stored.Proof || published.Epoch <= stored.Epoch {
+	if c.must(err); c.proofIn(published.Next()).Proof != c.proofIn(stored).Proof || published.Epoch <= stored.Epoch {
 		t.Errorf("the snapshot at %+v became %+v", stored, published)
 	}
 	c.awaitSnapshot(published.Index)
@@ -126,18 +127,19 @@ func testAStoredPositionOutlastsABlackoutThatCostsADisk(t *testing.T) {
 		c.must(call.Close())
 	}
 
-	_, err = c.dial().PublishSnapshot(c.ctx, tidewater.Position{Index: stored.Index, Epoch: published.Epoch, Proof: otherTrail(stored.Proof)}, strings.NewReader("state"))
-	if !errors.As(err, new(*tidewater.EpochError)) {
+	other := c.proofIn(published.Next())
+	other.Trail++
+	_, err = c.dial().PublishSnapshot(c.ctx, tidewater.Position{Index: stored.Index, Epoch: published.Epoch, Proof: other.Text()}, strings.NewReader("state"))
+	if !errors.As(err, new(*tidewater.UnknownHistoryError)) {
 		t.Errorf("a snapshot of other commands in the same epoch gave %v", err)
 	}
 	c.wantLeap(c.addresses[0], tidewater.Position{}, published.Next())
 }
 
-func otherTrail(proof string) string {
-	if at := len(proof) - 4; proof[at] != 'A' {
-		return proof[:at] + "A" + proof[at+1:]
-	}
-	return proof[:len(proof)-4] + "B" + proof[len(proof)-3:]
+func (c *cluster) proofIn(at tidewater.Position) history.Proof {
+	proof, err := history.Position(at).ReadProof()
+	c.must(err)
+	return proof
 }
 
 func TestACoreStopsIfItsLostDiskReturnsAfterARenaming(t *testing.T) {

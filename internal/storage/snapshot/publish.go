@@ -106,7 +106,7 @@ func (k *Keeper) Publish(ctx context.Context, a Heading, body io.Reader, sha256 
 		return subscribe.Snapshot{}, err
 	}
 	told := k.readers(published)
-	told.Proof = history.Proof{Proof: published.Proof}.Text()
+	told.Proof = history.Lineage{Epoch: k.Log.Epoch(), Branch: published.Branch}.ProofText(published.Proof)
 	return told, k.explain(k.propose(ctx, published), published.Snapshot)
 }
 

@@ -22,7 +22,8 @@ type Filter struct {
 func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command {
 	c := tidewater.Command{
 		Epoch: epoch.NumberBefore(block.Branch, block.NextIndex()), Time: block.Time.UTC(), LeaseTime: block.Lease.Time.UTC(),
-		Restores: block.Restores, Proof: history.ProofOf(epoch, block.Header).Text(), Format: int(block.Format),
+		Restores: block.Restores, Format: int(block.Format),
+		Proof: history.Lineage{Epoch: epoch, Branch: block.Branch}.ProofText(block.Proof()),
 	}
 	f.batch = f.batch[:0]
 	for index, e := range block.Commands {
