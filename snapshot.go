@@ -38,7 +38,7 @@ func snapshotOf(s subscribe.Snapshot) Snapshot {
 }
 
 // Why [Client.PublishSnapshotFor] refuses a snapshot, apart from an [*EpochError] for
-// one of another history, and a [*TrimmedError] for one whose next command is gone.
+// one of another history, an [*UnknownHistoryError] if the cluster cannot tell, and a [*TrimmedError] for one whose next command is gone.
 var (
 	// ErrSnapshotOutdated means that the application has another snapshot at that index
 	// or a later one. Applications that all publish now and then can ignore it.

@@ -96,6 +96,9 @@ func Advice(s *v1.NodeStatus) (texts []string) {
 			}
 		}
 		switch {
+		case p.GetUndoneFrom() == 1: // A report has no proof, so the node may only have failed to tell.
+			texts = append(texts, who+" has applied commands of another history, and some or all may be undone. "+
+				"The error of its subscription says what to do.")
 		case Undone(p):
 			texts = append(texts, fmt.Sprintf("%s has applied commands that were undone by a restore, or by old copies of the "+
 				"cores' disks. Undo its effects from index %d on, or start it from an empty state.", who, p.GetUndoneFrom()))

@@ -181,7 +181,7 @@ func testALeapBySnapshotHidesNoUndo(t *testing.T) {
 	c.publishAt(next)
 	for _, address := range []string{c.addresses[0], c.receiver().Addr()} {
 		c.wantLeap(address, kept, next)
-		for from, parts := range map[tidewater.Position]uint64{inOldEpoch: 2, inLostEpoch: 1} {
+		for from, parts := range map[tidewater.Position]uint64{inOldEpoch: 2, inLostEpoch: 2} {
 			to, err := c.leap(address, from)
 			if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || e.FirstIndex != parts {
 				t.Errorf("from the undone %+v a snapshot led to %+v and the error %v", from, to, err)

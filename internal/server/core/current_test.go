@@ -32,6 +32,7 @@ func TestAReadIndexCoversEveryAcknowledgmentAndNeedsAMajority(t *testing.T) {
 			for i := range 3 * len(readers) {
 				all.Go(func() {
 					got, err := readers[i%len(readers)].ReadIndex(ctx)
+					got.Proof = "" // TestAReaderFromAReadIndexUndoesOnlyWhatIsUndone tries that.
 					if got != want || (got.Index == 0 && !errors.Is(err, context.DeadlineExceeded)) {
 						t.Errorf("reader %d got %+v, %v, want %+v", i%len(readers), got, err, want)
 					}

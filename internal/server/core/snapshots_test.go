@@ -191,9 +191,10 @@ func testBadSnapshotsAreRefusedAndChangeNothing(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, err, bad.want)
 		}
 	}
-	for _, epoch := range []uint64{c.after(6).Epoch - 1, c.after(6).Epoch + 1} {
+	// An earlier epoch than the cluster's first is another cluster's. Of a later one, nothing is known.
+	for epoch, want := range map[uint64]any{c.after(6).Epoch - 1: new(*tidewater.EpochError), c.after(6).Epoch + 1: new(*tidewater.UnknownHistoryError)} {
 		_, err := client.PublishSnapshot(c.ctx, tidewater.Position{Index: 7, Epoch: epoch}, strings.NewReader("x"))
-		if _, ok := errors.AsType[*tidewater.EpochError](err); !ok {
+		if !errors.As(err, want) {
 			t.Errorf("of another history: got %v", err)
 		}
 	}
