@@ -112,3 +112,38 @@ func TestAReaderFromAReadIndexGoesOnWhenALaterCopyIsPutBack(t *testing.T) {
 		}
 	})
 }
+
+func TestADepotVouchesForWhatItGaveAReaderThatStoresNoProof(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, "the same command under a new epoch", func(t *testing.T) {
+		c := newCluster(t, 3)
+		depot := c.startDepot("depot", "")
+		c.submit(c.dial(), 1, 1)
+		c.awaitCommand(depot, 1)
+		stored, _ := c.rename()
+		c.submitApart(c.dial(), 1)
+		c.awaitCommand(depot, stored.Index)
+		if index, err := c.readByJSON(depot)(tidewater.Position{Index: stored.Index, Epoch: stored.Epoch}); index != stored.Index {
+			t.Errorf("got index %d and %v", index, err)
+		}
+	})
+	virtual.Run(t, "another command", func(t *testing.T) {
+		c := newCluster(t, 1)
+		depot := c.startDepot("depot", "")
+		c.advance()
+		backup := c.backUp()
+		stored := c.advance()
+		c.awaitCommand(depot, stored.Index-1)
+		c.restoreAndGoOn(backup)
+		c.awaitCommand(depot, stored.Index)
+		_, err := c.readByJSON(depot)(tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
+		if undo, told := errors.AsType[*tidewater.EpochError](err); !told || undo.FirstIndex != 2 {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func (c *cluster) awaitCommand(depot *tidewater.Receiver, index uint64) {
+	_, err := c.first(depot.Reader, tidewater.From(index))
+	c.must(err)
+}
