@@ -59,19 +59,19 @@ func (e *UnknownHistoryError) Error() string {
 		"give the position as it came, with its proof, or else build the state anew from a snapshot or from index 1", e.Epoch, e.Was)
 }
 
-// Refusal is an *EpochError or an *UnknownHistoryError that rests on forks alone, so a block may yet overrule it.
-type Refusal struct {
+// RefusalError wraps an *EpochError or an *UnknownHistoryError that rests on forks alone, so a block may yet overrule it.
+type RefusalError struct {
 	// By has judged the position.
 	By    Lineage
 	cause error
 }
 
-func (r *Refusal) Error() string { return r.cause.Error() }
-func (r *Refusal) Unwrap() error { return r.cause }
+func (r *RefusalError) Error() string { return r.cause.Error() }
+func (r *RefusalError) Unwrap() error { return r.cause }
 
 // Final returns an error as a reader gets it, once nothing can overrule it.
 func Final(err error) error {
-	if refusal, is := errors.AsType[*Refusal](err); is {
+	if refusal, is := errors.AsType[*RefusalError](err); is {
 		return refusal.cause
 	}
 	return err

@@ -12,16 +12,16 @@ type Position struct {
 	Proof string
 }
 
-// Prove is Judge for callers that pass on an error. It returns nil, or a *Refusal.
+// Prove is Judge for callers that pass on an error. It returns nil, or a *RefusalError.
 func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 	l := Lineage{epoch, branch}
 	switch verdict := l.Judge(p); verdict.Answer {
 	case Same:
 		return nil
 	case Undone:
-		return &Refusal{l, NewEpochError(p.Epoch, l.Number(), verdict.Kept)}
+		return &RefusalError{l, NewEpochError(p.Epoch, l.Number(), verdict.Kept)}
 	default:
-		return &Refusal{l, &UnknownHistoryError{Was: p.Epoch, Epoch: l.Number()}}
+		return &RefusalError{l, &UnknownHistoryError{Was: p.Epoch, Epoch: l.Number()}}
 	}
 }
 

@@ -27,7 +27,7 @@ type search struct {
 	last  uint64
 	proof history.Proof
 	// refusal is what the forks say, or nil if they admit the position.
-	refusal *history.Refusal
+	refusal *history.RefusalError
 	// held is a copy of the block at the position, if that has come. The cursor's loan ends with each call of Next.
 	held    *stream.Signed
 	witness *Subscription
@@ -46,7 +46,7 @@ func (s *Subscription) block(ctx context.Context) (*stream.Signed, error) {
 		if err == nil {
 			err = s.at.Prove(block.Epoch, block.Branch)
 		}
-		refusal, refused := errors.AsType[*history.Refusal](err) // another node's error is none, for that has had the proof
+		refusal, refused := errors.AsType[*history.RefusalError](err) // another node's error is none, for that has had the proof
 		if !refused && (err != nil || !s.unproved) {
 			return block, err
 		}
