@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/dissemination/relay/relaytest"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
@@ -31,6 +32,23 @@ func (f fixed) Block(context.Context, subscribe.Position) (*stream.Signed, error
 	return f.block, nil
 }
 
+// fixedNodes has a node for each block, which gives that to every reader.
+func fixedNodes(t *testing.T, cluster *identitytest.Cluster, core *identity.Credentials, blocks ...*stream.Signed) *subscribe.Remote {
+	app := cluster.Credentials(identity.Client, "app")
+	remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, nil, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
+	for _, block := range blocks {
+		n, err := node.New(node.Config{Credentials: core, Listen: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(n.Close)
+		subscribe.Handler{Source: fixed{block}, Progress: progress.NewBoard()}.Mount(n)
+		n.Serve()
+		remote.URLs = append(remote.URLs, "https://"+n.Address())
+	}
+	return remote
+}
+
 func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	core := cluster.Core(0)
@@ -39,24 +57,35 @@ func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
 	})
 	invented := *genuine
 	invented.Body = stream.AppendEntry(nil, stream.Entry{Data: []byte("shut")})
-	app := cluster.Credentials(identity.Client, "app")
-	remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, nil, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
-	for _, block := range []*stream.Signed{&invented, genuine} {
-		n, err := node.New(node.Config{Credentials: core, Listen: "127.0.0.1:0"})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer n.Close()
-		subscribe.Handler{Source: fixed{block}, Progress: progress.NewBoard()}.Mount(n)
-		n.Serve()
-		remote.URLs = append(remote.URLs, "https://"+n.Address())
-	}
+	remote := fixedNodes(t, cluster, core, &invented, genuine)
 	s, err := subscribe.Open(remote, subscribe.Position{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer s.Close()
 	if run, err := s.Next(t.Context()); err != nil || !strings.HasSuffix(string(run.Body), "open") {
+		t.Errorf("got %+v, %v", run.Signed, err)
+	}
+}
+
+func TestAReaderFromAReadIndexPassesOverANodeFromBeforeARollback(t *testing.T) {
+	cluster, epoch := identitytest.New(t, 1), stream.Epoch{Number: 20 << 20, FirstIndex: 1}
+	core := cluster.Core(0)
+	second := func(branch stream.Branch, data string) *stream.Signed {
+		return stream.Sign(core.StreamSigner(), epoch, stream.Block{
+			Header: stream.Header{Number: 2, FirstIndex: 2, Count: 1, Branch: branch}, Body: stream.AppendEntry(nil, stream.Entry{Data: []byte(data)}),
+		})
+	}
+	rolledBack := history.Lineage{Epoch: epoch, Branch: stream.Branch{Number: 30 << 20, FirstIndex: 2, FirstBlock: 2}}
+	present := rolledBack.Present(2, stream.Format7)
+	remote := fixedNodes(t, cluster, core, second(stream.Branch{}, "undone"), second(rolledBack.Branch, "new"))
+	remote.ReadPresent = func(context.Context) (history.Present, error) { return present, nil }
+	s, err := subscribe.Open(remote, present.Position)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if run, err := s.Next(t.Context()); err != nil || !strings.HasSuffix(string(run.Body), "new") {
 		t.Errorf("got %+v, %v", run.Signed, err)
 	}
 }
