@@ -5,7 +5,6 @@ package leaseapi
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -73,23 +72,6 @@ type table struct {
 	// calls counts those in progress. It rises only while the table is that of the current spell.
 	calls sync.WaitGroup
 }
-
-// state publishes without holding up verdicts.
-type state struct {
-	lease.Table
-	// restored is set once a snapshot is loaded.
-	restored atomic.Bool
-}
-
-func (s *state) Restore(r io.Reader) error {
-	err := s.Table.Restore(r)
-	if err == nil {
-		s.restored.Store(true)
-	}
-	return err
-}
-
-func (s *state) Freeze() func(io.Writer) error { return s.Clone().Snapshot }
 
 var (
 	errStarting     = errors.New("the table of leases is being loaded")
@@ -180,8 +162,8 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	defer t.replica.Close()
 	t.leases = lease.NewClient(forLiveCallers{t.replica}, &t.state.Table)
 
-	// A verdict proves that the table has caught up. This request changes nothing.
-	if err := t.leases.Withdraw(ctx, Application, rand.Text()); errors.Is(err, tidewater.ErrRefused) && publishes {
+	// A verdict proves that the table has caught up. This request changes nothing, since no attempt has its id.
+	if err := t.leases.Withdraw(ctx, Application, "tidewater/start"); errors.Is(err, tidewater.ErrRefused) && publishes {
 		return errors.Join(err, t.publishUpTo(ctx, receiver.Status().GetLastIndex()))
 	} else if err != nil {
 		return err
@@ -196,6 +178,9 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 	var watching sync.WaitGroup
 	watching.Go(func() { s.watchCores(ctx, credentials) })
 	watching.Go(func() { discard(t.awaitRestore(ctx)) })
+	if publishes {
+		watching.Go(func() { t.limitBacklog(ctx, s.config.Logger) })
+	}
 	defer watching.Wait()
 	defer discard(nil)
 	err = s.serve(ctx, t, receiver, func() bool { return credentials.Self().MayPublish(Application) != publishes })

@@ -8,6 +8,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/history"
+	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/server/rpc"
 )
 
@@ -48,6 +49,9 @@ func ToConnect(err error) error {
 	}
 	if errors.Is(err, history.ErrBadProof) {
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if errors.Is(err, progress.ErrReplaced) {
+		return connect.NewError(connect.CodeAborted, err)
 	}
 	if errors.Is(err, ErrTooMany) {
 		return connect.NewError(connect.CodeResourceExhausted, err)
