@@ -165,6 +165,9 @@ func (w *workload) mustUndo(old, current []tidewater.Command, node string) {
 		}
 		for _, at := range []tidewater.Position{old[i].Next(), {Index: old[i].Index + 1, Epoch: old[i].Epoch}} {
 			err := w.readFrom(node, at, func(tidewater.Command) bool { return false })
+			if at.Proof == "" && errors.As(err, new(*tidewater.UnknownHistoryError)) {
+				continue // Its epoch may have begun after the copies were made.
+			}
 			if undo, ok := errors.AsType[*tidewater.EpochError](err); !ok || undo.FirstIndex > differs {
 				w.trouble("the histories differ from index %d on, and %s gives a reader at %+v the error %v", differs, node, at, err)
 			}

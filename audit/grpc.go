@@ -131,6 +131,8 @@ func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Positio
 		err = &tidewater.TrimmedError{Oldest: detail.OldestIndex}
 	case *v1.EpochChanged:
 		err = &tidewater.EpochError{Epoch: detail.Epoch, FirstIndex: detail.FirstIndex}
+	case *v1.UnknownHistory:
+		err = &tidewater.UnknownHistoryError{Epoch: detail.Epoch}
 	default:
 		err = errors.Join(failure, err)
 	}

@@ -120,6 +120,8 @@ func (s tailSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 			err = &tidewater.TrimmedError{Oldest: oldest}
 		} else if first := numberAfter("commands from index ", complaint.String()); first > 0 {
 			err = &tidewater.EpochError{Epoch: numberAfter("again \\(epoch ", complaint.String()), FirstIndex: first}
+		} else if epoch := numberAfter("still has \\(epoch ", complaint.String()); epoch > 0 {
+			err = &tidewater.UnknownHistoryError{Epoch: epoch}
 		}
 		if wanted {
 			yield(tidewater.Command{}, err)

@@ -120,7 +120,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			r.Oldest = trimmed.Oldest
 			return trimmed.Oldest <= began || anew(trimmed.Oldest)
 		}
-		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && undone && changed.Epoch > w.parent && changed.FirstIndex == w.undoFrom() {
+		if changed, ok := errors.AsType[*tidewater.EpochError](err); ok && undone && changed.Epoch > w.parent && changed.FirstIndex == w.kept+1 {
 			return anew(changed.FirstIndex)
 		}
 		// Only a position without a proof may be refused for commands that come again, or one whose last command is trimmed.
@@ -160,15 +160,6 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 	}
 	w.trouble("the subscription of %s ended without an error", r.Reader)
 	return true
-}
-
-// undoFrom returns from where a restore undoes what a reader at the end of the old history got. If a
-// blackout has changed the epoch since the backup, the restored cores have never heard of the reader's.
-func (w *workload) undoFrom() uint64 {
-	if w.keptEpoch != w.parent {
-		return 1
-	}
-	return w.kept + 1
 }
 
 func (w *workload) reached(r *history.Reading, c tidewater.Command) {

@@ -46,7 +46,7 @@ func (w *workload) publishSnapshots(random *rand.Rand) {
 			w.putSnapshot(ctx, random, &p, epoch, state)
 		} else if _, err := client.PublishSnapshot(ctx, tidewater.Position{Index: p.Index + 1, Epoch: epoch}, bytes.NewReader(state)); err == nil {
 			p.Outcome = history.Committed
-		} else if _, wrong := errors.AsType[*tidewater.EpochError](err); wrong {
+		} else if errors.As(err, new(*tidewater.EpochError)) || errors.As(err, new(*tidewater.UnknownHistoryError)) {
 			w.mustBeRenamed("a snapshot", index, epoch)
 		} else if errors.Is(err, tidewater.ErrSnapshotAhead) {
 			w.trouble("a snapshot at the acknowledged index %d was refused: %v", p.Index, err)

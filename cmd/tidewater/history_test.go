@@ -83,11 +83,11 @@ func (s *site) positionAfter(index uint64, data string) tidewater.Position {
 	}
 }
 
-// expectUndone checks that every node tells a reader at a position to go back to index 1.
-func (s *site) expectUndone(at tidewater.Position, nodes devcluster.Nodes) {
+// expectUndone checks that every node tells a reader at a position to go back to an index.
+func (s *site) expectUndone(at tidewater.Position, from uint64, nodes devcluster.Nodes) {
 	for _, n := range nodes {
 		c, err := first(s.ctx, s.t, s.credentials(), n.Address(), at)
-		if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || e.FirstIndex != 1 || e.Epoch >= 1<<53 {
+		if e, ok := errors.AsType[*tidewater.EpochError](err); !ok || e.FirstIndex != from || e.Epoch >= 1<<53 {
 			s.t.Fatalf("at %+v, %s gave %q and the error %v", at, n.Name, c.Data, err)
 		}
 	}
@@ -101,9 +101,9 @@ func TestTwoRestoresOfOneBackupAreTwoHistories(t *testing.T) {
 	undone := s.positionAfter(3, "first 3")
 	s.restore(0, 1, 2)
 	s.submit("second 3", "second 4")
-	s.expectUndone(undone, s.Nodes[:3])
+	s.expectUndone(undone, 3, s.Nodes[:3])
 	s.positionAfter(3, "second 3")
-	s.expectUndone(undone, s.Nodes[3:])
+	s.expectUndone(undone, 3, s.Nodes[3:])
 	equal(t, "what follows the backup", string(must(first(s.ctx, t, s.credentials(), s.receiver.Address(), kept))(t).Data), "second 3")
 }
 
@@ -150,9 +150,9 @@ func TestFormattingAgainBeginsAnotherHistory(t *testing.T) {
 	undone := s.positionAfter(2, "a2")
 	s.redo([]int{0, 1, 2}, "format")
 	s.submit("b1", "b2", "b3")
-	s.expectUndone(undone, s.Nodes[:3])
+	s.expectUndone(undone, 1, s.Nodes[:3])
 	s.positionAfter(2, "b2")
-	s.expectUndone(undone, s.Nodes[3:])
+	s.expectUndone(undone, 1, s.Nodes[3:])
 }
 
 func TestOneCoreCannotBeginAHistory(t *testing.T) {
@@ -226,7 +226,7 @@ func TestCopiesOfAllDisksThatArePutBackAreAnotherHistory(t *testing.T) {
 			})
 			s.submit("new 3", "new 4", "new 5")
 			s.positionAfter(3, "new 3")
-			s.expectUndone(undone, s.Nodes)
+			s.expectUndone(undone, 3, s.Nodes)
 			s.expectNext(kept, "new 3")
 			if index, err := client.Submit(s.ctx, []byte("old 4")); !errors.Is(err, tidewater.ErrForgotten) {
 				t.Errorf("a client whose command was lost got index %d and the error %v", index, err)

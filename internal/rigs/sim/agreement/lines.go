@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -114,8 +115,7 @@ func (p *process) publish(ctx context.Context, s stream.Snapshot, state []byte) 
 
 // namesAnotherBranch reports whether an error rightly says that a command is not of an epoch. A core that is behind guesses that.
 func (p *process) namesAnotherBranch(err error, index, epoch uint64) bool {
-	_, told := errors.AsType[*subscribe.EpochError](err)
-	return told && p.epochOf(index) != epoch
+	return history.Refuses(err) && p.epochOf(index) != epoch
 }
 
 func (p *process) epochOf(index uint64) uint64 {

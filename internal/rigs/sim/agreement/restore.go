@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
@@ -263,8 +264,8 @@ func (w *world) checkRestored(parent stream.Epoch, next *world) {
 	for index := uint64(1); index <= uint64(len(was)); index++ {
 		at := subscribe.Position{Index: index + 1, Epoch: parent.NumberBefore(was[index].header.Branch, index+1)}
 		admitted, err := at.Admits(epoch, branch)
-		undo, told := errors.AsType[*subscribe.EpochError](err)
-		if kept := index < epoch.FirstIndex; kept != admitted || (!kept && (!told || undo.FirstIndex > epoch.FirstIndex)) {
+		proven, told := history.ProvenBefore(err)
+		if kept := index < epoch.FirstIndex; kept != admitted || (!kept && (!told || proven > epoch.FirstIndex)) {
 			w.fail(OneHistory, "the restore keeps the commands before %d, and a reader at %+v gets %v, %v", epoch.FirstIndex, at, admitted, err)
 		}
 	}
