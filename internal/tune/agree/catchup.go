@@ -140,13 +140,21 @@ func (u *catchUp) judge(v *paxos.View, trip, queue time.Duration, refilling bool
 // takes no longer to fetch. It then votes for as long as it keeps up, since each byte still comes once.
 func (u *catchUp) votePastGap(v *paxos.View) (pass, ahead bool) {
 	me := v.Me()
-	pass = u.missed && v.Lag > leastGap
+	pass = u.missed && v.Lag > leastGap && leaderLacksQuorum(v)
 	keepsUp := me.Opinion.Ahead && me.Vote.To+fewSlots >= headOf(v, v.Reachable)
 	ahead = me.Gapped() && (u.missed || keepsUp)
 	if u.late && !ahead {
 		u.unpushedAt = v.Now
 	}
 	return pass, ahead
+}
+
+// leaderLacksQuorum reports whether the cores that the leader hears, and that may be level, are too few. A core
+// that has just come back hears the others one by one, and would else think that commits need it.
+func leaderLacksQuorum(v *paxos.View) bool {
+	leader, _ := v.Leader()
+	mayBeLevel := v.Me().Opinion.Gone | (v.All &^ v.Behind()).Where(func(c record.Core) bool { return v.Peers[c].Sure })
+	return !v.Quorum(mayBeLevel &^ v.Peers[leader].Opinion.Gone)
 }
 
 // outranParent reports whether the core has all that its parent can send, and has gained all that it could by that.
