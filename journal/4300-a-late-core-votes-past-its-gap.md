@@ -96,3 +96,7 @@ while a comeback may have filled the leader's lines, and slow disks lengthen tha
 
 **A wrong guess about the tests.** 240 fault seeds passed while a slip in decoding made every core with a gap refuse every change of the list. That
 is safe, and the runs end with all gaps closed. Only the timed scene with a core set aside showed it.
+
+**Passing for no reason.** On real processes, both returning cores passed their gaps a second before any other core failed. A core that comes back
+hears the others one by one, and for an instant they seem too few. That is safe, but each new command is then written three times. Simulated, ten plain
+returns made 8 to 20 gaps each. Now the cores that the *leader* hears must be too few as well, and they make none.

@@ -15,6 +15,8 @@ const (
 	maxBlockGap = stream.Promise / 16
 	// paceSlack is how much unused time it saves up, since timers are late.
 	paceSlack = 2 * time.Millisecond
+	// lateSlack is the same while nothing but its pace holds it back, and so the time was lost waiting for a processor.
+	lateSlack = 20 * time.Millisecond
 )
 
 // History is the part of the log that a Feed reads.
@@ -38,6 +40,8 @@ type Feed struct {
 	base *Base
 	// readyAt is when the next block may leave.
 	readyAt time.Duration
+	// paced says that it last waited for that, and not for its window or the log.
+	paced bool
 }
 
 // Move takes a request. They may come in any order, and more than once.
@@ -69,14 +73,20 @@ func (f *Feed) ReadyAt() time.Duration { return f.readyAt }
 func (f *Feed) pace(now time.Duration, bytes int) {
 	if rate := f.request.BytesPerSecond; rate > 0 {
 		gap := time.Duration(uint64(bytes) * uint64(time.Second) / rate)
-		f.readyAt = max(f.readyAt, now-paceSlack) + min(gap, maxBlockGap)
+		slack := paceSlack
+		if f.paced {
+			slack = lateSlack
+		}
+		f.readyAt = max(f.readyAt, now-slack) + min(gap, maxBlockGap)
 	}
 }
 
 // Next returns the next message, or nil if it is not yet due, the window is full or the log ends.
 func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 	next := f.request.From + uint64(len(f.unacked))
-	if !f.Open() || now < f.readyAt || next > log.Last().Number || (f.request.Until > 0 && next >= f.request.Until) {
+	wanted := f.Open() && next <= log.Last().Number && (f.request.Until == 0 || next < f.request.Until)
+	if !wanted || now < f.readyAt {
+		f.paced = wanted
 		return nil, nil
 	}
 	if f.base == nil && f.request.Until == 0 {
@@ -93,6 +103,7 @@ func (f *Feed) Next(log History, now time.Duration) (Message, error) {
 	}
 	f.unacked, f.unackedBytes = append(f.unacked, blockCost(block)), f.unackedBytes+blockCost(block)
 	f.pace(now, blockCost(block))
+	f.paced = f.paced && f.Open()
 	return Block{
 		Block: block, Packed: block.Runs.Row(block.Body),
 		Epoch: log.Epoch().Number, SentAt: now, FlightBytes: max(f.flightBytes(), blockCost(block)),

@@ -115,3 +115,26 @@ func TestAFeedKeepsItsPaceWithinABound(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedMakesUpForLateTimersButNotForAnIdleLog(t *testing.T) {
+	const perSecond, wakeEvery = 1000, 10 * time.Millisecond
+	var f Feed
+	f.Move(FetchBlocks{From: 1, WindowBytes: maxWindowBytes, BytesPerSecond: perSecond * evenBytes})
+	burst := func(log evenLog, now time.Duration) (blocks int) {
+		for m, _ := f.Next(log, now); m != nil; m, _ = f.Next(log, now) {
+			blocks++
+		}
+		return blocks
+	}
+	sent := 0
+	for now := time.Duration(0); now < time.Second; now += wakeEvery {
+		sent += burst(evenLog{last: 2 * perSecond}, now)
+	}
+	if sent < perSecond*98/100 || sent > perSecond {
+		t.Errorf("woken every %v, it sent %d blocks of %d", wakeEvery, sent, perSecond)
+	}
+	burst(evenLog{last: uint64(sent)}, time.Second)
+	if got := burst(evenLog{last: 2 * perSecond}, 2*time.Second); got > 3 {
+		t.Errorf("after an idle second it sent %d blocks at once", got)
+	}
+}
