@@ -13,6 +13,8 @@ import (
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/core"
+	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/storage/vfs"
@@ -44,6 +46,7 @@ func startCluster(commands ...string) exampleCluster {
 	server := must(core.Start(ctx, core.Config{
 		Node: node.Config{Credentials: credentials}, Cores: []string{"127.0.0.1:0"}, DataDir: data, MarkDir: filepath.Join(dir, "marks"),
 	}))
+	check(coretest.Found(&identitytest.Cluster{Authority: authority}, server))
 	c := exampleCluster{
 		cores:             []string{server.Status().GetAddress()},
 		clientCredentials: issue(identity.Client), receiverCredentials: issue(identity.Receiver),

@@ -141,6 +141,14 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 	return c, nil
 }
 
+// found begins the history that the running cores wait for.
+func (c *cluster) found(ctx context.Context, p program) {
+	_, err := p.run(ctx, append([]string{"found", "--authority", c.dir}, c.target().reach(embedded)...)...)
+	if ctx.Err() == nil {
+		c.note(err)
+	}
+}
+
 // close ends all nodes, and then the context that the cluster was founded with.
 func (c *cluster) close(cancel context.CancelFunc) {
 	c.cutPower(c.cores...) // which leaves no mark behind

@@ -197,7 +197,7 @@ func (d *archiveDrill) restore(r restoring) {
 	w := d.load
 	var last uint64
 	for _, core := range d.cores {
-		out, err := d.restoreAndSign(core, append([]string{"--from", d.archive}, r.flags...)...)
+		out, err := d.runRestore(core, append([]string{"--from", d.archive}, r.flags...)...)
 		if w.ctx.Err() != nil {
 			return
 		}

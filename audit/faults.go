@@ -62,7 +62,7 @@ var slowFaults = []fault{
 	{"hang syncs", func(n *nemesis) { n.breakDisks(hanging) }},
 	{"back up", (*nemesis).backUp},
 	// These need a backup, so they come after it.
-	{"restore some cores", func(n *nemesis) { n.redoSome(n.restoreBesideRunning) }},
+	{"restore some cores", func(n *nemesis) { n.redoSome(n.restoreOne) }},
 	{"format some cores", func(n *nemesis) { n.redoSome(n.formatOne) }},
 	{"copy a backup into place", (*nemesis).copyBackupIntoPlace},
 }

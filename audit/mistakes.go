@@ -55,18 +55,10 @@ func (n *nemesis) refill(cores []string, owed uint64) {
 	n.watchReturn(cores, owed)
 }
 
-// formatOne does so as on a core's own machine, where nothing tells that the first manifest is spent.
-func (n *nemesis) formatOne(core string) error {
-	credentials, err := os.ReadFile(n.credentials(core))
-	err = errors.Join(err, os.WriteFile(n.path(core, "own.pem"), credentials, 0o600), n.emptyFolder(core))
-	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.path(core, "own.pem"))
-	return err
-}
 
-// formatWithAuthority starts over, which a cluster that has been restored does not allow otherwise.
-func (n *nemesis) formatWithAuthority(core string) error {
+func (n *nemesis) formatOne(core string) error {
 	err := n.emptyFolder(core)
-	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core), "--authority", n.dir)
+	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core))
 	return err
 }
 
@@ -112,11 +104,14 @@ func (n *nemesis) startOver(ctx context.Context) ([]string, error) {
 	n.each(n.cores, n.copyDisk)
 	n.start(n.cores...)
 	stored := w.positionAfter(w.submitOne())
-	for _, redo := range []func(string) error{n.putBack, n.restoreOne, n.restoreOne, n.formatWithAuthority} {
+	for round, redo := range []func(string) error{n.putBack, n.restoreOne, n.restoreOne, n.formatOne} {
 		n.stop(syscall.SIGKILL, n.cores...)
 		n.each(n.cores, redo)
 		n.rebootSome(n.cores)
 		n.start(n.cores...)
+		if round > 0 {
+			n.found(ctx, n.program)
+		}
 		next := w.positionAfter(w.submitOne())
 		w.submitOne()
 		want := w.commands.Load()

@@ -58,6 +58,7 @@ func (n *nemesis) restore(ctx context.Context) error {
 	n.each(behind, n.copyDisk)
 	n.each(n.cores, n.restoreOne)
 	n.start(n.cores...)
+	n.found(w.ctx, n.program)
 	w.learnEpoch()
 	for range 1 + n.random.IntN(20) {
 		w.submitOne()
@@ -105,58 +106,22 @@ func (n *nemesis) returnFromLastEpoch(cores []string) {
 	n.watchReturn(cores, w.kept+1)
 }
 
-// signed is what a restore prints if it has.
-const signed = "signed    by the authority"
-
-// restoreOne follows the recipe on one core, while all are stopped.
+// restoreOne follows the recipe on one core.
 func (n *nemesis) restoreOne(core string) error {
-	_, err := n.restoreAndSign(core, "--from", n.backupDir())
+	_, err := n.runRestore(core, "--from", n.backupDir())
 	return err
-}
-
-// restoreAndSign requires the program to sign by itself, since all cores are stopped. On a busy machine it may lack the
-// time to see that, and is then run again.
-func (n *nemesis) restoreAndSign(core string, flags ...string) (out string, err error) {
-	resume := n.board.refuse()
-	defer resume()
-	n.load.eventually("the signature of a restore while all cores are stopped", func() error {
-		if out, err = n.runRestore(core, flags...); err == nil && !strings.Contains(out, signed) {
-			return fmt.Errorf("it printed %s", out)
-		}
-		return nil
-	})
-	if n.load.ctx.Err() != nil {
-		return out, nil
-	}
-	return out, err
-}
-
-// restoreBesideRunning requires the program not to sign. It then signs all the same, which is the worse mistake.
-func (n *nemesis) restoreBesideRunning(core string) error {
-	out, err := n.runRestore(core, "--from", n.backupDir())
-	switch {
-	case n.load.ctx.Err() != nil:
-		return nil
-	case err != nil:
-		return err
-	case strings.Contains(out, signed):
-		return fmt.Errorf("a restore has signed while cores run: %s", out)
-	}
-	authority, err := admin.OpenFolder(n.dir)
-	if err != nil {
-		return err
-	}
-	return store.Authorize(vfs.OS{}, n.path(core, "data"), authority)
 }
 
 func (n *nemesis) runRestore(core string, flags ...string) (string, error) {
 	if err := n.emptyFolder(core); err != nil {
 		return "", err
 	}
-	return n.program.run(n.load.ctx, append([]string{
-		"restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core),
-		"--cores", strings.Join(n.load.addresses(embedded, n.cores), ","),
-	}, flags...)...)
+	args := []string{"restore", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core)}
+	out, err := n.program.run(n.load.ctx, append(args, flags...)...)
+	if n.load.ctx.Err() != nil {
+		return out, nil
+	}
+	return out, err
 }
 
 // emptyFolder removes all of a stopped core's data but the revocations.

@@ -75,6 +75,7 @@ func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History
 		}
 	}
 	cluster.start(cluster.nodes()...)
+	cluster.found(ctx, cluster.firstProgram())
 	if c.AtOnce {
 		err = n.upgradeAtOnce(ctx, c.loadFlags)
 	} else {

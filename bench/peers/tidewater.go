@@ -65,6 +65,9 @@ func startTidewater(ctx context.Context, r *rig) (cluster, error) {
 			return nil, err
 		}
 	}
+	if err := execute(ctx, r.program("tidewater"), "found", "--authority", r.dir, "--credentials", credentials("operator"), "--cores", strings.Join(addresses, ",")); err != nil {
+		return nil, err
+	}
 	for i := range r.receivers {
 		e, err := r.endpoints(ctx, 1, func(int) int { return home })
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -14,7 +13,6 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -68,7 +66,7 @@ func printReport(w io.Writer, r store.Report) {
 	if fmt.Fprintf(w, "log of    %v\n", r.Identity); r.Charter.Stage == record.Founded {
 		fmt.Fprintf(w, "epoch     %d\n", r.Charter.Epoch.Number)
 	} else {
-		fmt.Fprintln(w, "epoch     none yet; it is set when the cores have met")
+		fmt.Fprintln(w, "epoch     none yet; 'tidewater found' sets it")
 	}
 	if next := r.End.NextIndex(); next > r.Oldest.FirstIndex {
 		fmt.Fprintf(w, "commands  %d to %d\n", r.Oldest.FirstIndex, next-1)
@@ -123,12 +121,11 @@ func printReport(w io.Writer, r store.Report) {
 
 type formatCommand struct {
 	ownedDataFlags
-	Authority string `help:"The folder of the cluster's authority, to start a cluster over that has had a history. Without it, \"tidewater found\" may be needed." type:"path" placeholder:"DIR"`
 }
 
 // Help is the long text of the command.
 func (formatCommand) Help() string {
-	return "Run it once on every core of a new cluster. Never run it for a core that has lost its disk: " +
+	return "Run it once on every core of a new cluster, start the cores, and run \"tidewater found\". Never run it for a core that has lost its disk: " +
 		"start that one on an empty folder, and it refills from its peers."
 }
 
@@ -144,40 +141,11 @@ func (c *formatCommand) Run() error {
 	if credentials.OfFirstRelease() { // Its applications may hold positions in that release's epoch.
 		parent = stream.FirstEpoch
 	}
-	format := func() error { return store.FormatAfter(vfs.OS{}, c.DataDir, id, parent) }
-	// Left unsigned, the log would be founded under the first manifest, which any restore outranks.
-	if err := draftSigned(c.Authority, id.Cluster, c.DataDir, format, nil); err != nil {
+	if err := store.FormatAfter(vfs.OS{}, c.DataDir, id, parent); err != nil {
 		return err
 	}
-	outranked := c.Authority == "" && c.hasLaterHistory(id.Cluster)
-	if outranked {
-		if err := store.WithholdFirstManifest(c.DataDir); err != nil {
-			return fmt.Errorf("%w; empty the folder, and format it again", err)
-		}
-	}
-	fmt.Printf("made the log of %s in %s\n", credentials.Self().Name, c.DataDir)
-	if outranked {
-		fmt.Println("unsigned  the cluster has had a history. If only this disk was lost, empty the folder again, and start the core on that")
-	}
-	if outranked || c.Authority == "" && credentials.FirstManifest().Rank == 0 {
-		fmt.Println(foundNext)
-	}
+	fmt.Printf("made the log of %s in %s\n%s\n", credentials.Self().Name, c.DataDir, foundNext)
 	return nil
-}
-
-// hasLaterHistory reports whether an authority with which "restore" would sign by itself has signed for any.
-func (c *formatCommand) hasLaterHistory(cluster string) bool {
-	return slices.ContainsFunc([]string{os.Getenv("TIDEWATER_AUTHORITY"), admin.FolderOf(c.Credentials)}, func(dir string) bool {
-		if dir == "" {
-			return false
-		}
-		folder, err := openAuthorityOf(dir, cluster)
-		if err != nil { // Nobody has asked for it, and a core's user may have no access.
-			return false
-		}
-		last, err := folder.LastManifest()
-		return err != nil || last.Rank > record.FirstRank
-	})
 }
 
 type verifyCommand struct {

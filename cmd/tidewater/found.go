@@ -1,7 +1,5 @@
 package main
 
-// The two ways in which the authority signs a history: for cores that wait, or into a data folder.
-
 import (
 	"cmp"
 	"context"
@@ -10,11 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/network/renewal"
-	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
-	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 const foundNext = "next      once all cores have been started, run this on the admin machine: tidewater found"
@@ -27,8 +21,8 @@ type foundCommand struct {
 
 // Help is the long text of the command.
 func (foundCommand) Help() string {
-	return "Run it once the restored cores have been started. It gives them the revocations, signs their history, and waits until they have founded it. " +
-		"That replaces the cluster's earlier history: its cores stop for good when they hear of it. " +
+	return "Run it once all cores of a new or restored cluster have been started. It gives them the revocations, signs their history, and waits until they serve it. " +
+		"That ends any earlier history of the cluster: its cores stop for good when they hear of it. " +
 		"Give --cores the present address of every core, also of those that were added since the backup. It is safe to repeat."
 }
 
@@ -54,7 +48,7 @@ func (c *foundCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if epoch := founded.History.Epoch; founded.Signed {
+	if epoch := founded.Epoch; founded.Signed {
 		fmt.Printf("founded   epoch %d, whose own commands begin at index %d\n", epoch.Number, epoch.FirstIndex)
 	} else {
 		fmt.Println("note      no core waits for a signature, so none was made")
@@ -65,7 +59,7 @@ func (c *foundCommand) Run(ctx context.Context) error {
 	if len(founded.Silent) > 0 {
 		fmt.Printf("silent    %s; a core there with an earlier history stops when any node or client tells it of this one\n", strings.Join(founded.Silent, ", "))
 	}
-	if founded.History.Epoch.Parent == 0 {
+	if founded.Epoch.Parent == 0 {
 		return nil
 	}
 	added, err := client.ExpectIssued(ctx, folder, cluster.cores, c.Timeout)
@@ -100,41 +94,4 @@ func openAuthorityOf(dir, cluster string) (*admin.Folder, error) {
 		err = fmt.Errorf("%s is the authority of %s, and the credentials are of %s", dir, folder.Cluster(), cluster)
 	}
 	return folder, err
-}
-
-// draftSigned drafts a log in dataDir. Unless authority is "", it then does for that folder what "tidewater found"
-// does for a running core. It opens the authority first, so that a wrong one leaves no log behind.
-// whyNot, unless nil, may give a reason to leave the signature to that command.
-func draftSigned(authority, cluster, dataDir string, draft func() error, whyNot func(*admin.Folder) (string, error)) error {
-	if authority == "" {
-		return draft()
-	}
-	folder, err := openAuthorityOf(authority, cluster)
-	if err != nil {
-		return err
-	}
-	if err := draft(); err != nil {
-		return err
-	}
-	if err := revocation.Copy(authority, dataDir); err != nil {
-		return err
-	}
-	renewals, _ := folder.Renewals() // A folder that was rebuilt may have no credentials.
-	if err := renewal.Leave(dataDir, renewals); err != nil {
-		return err
-	}
-	if whyNot != nil {
-		reason, err := whyNot(folder)
-		if reason != "" {
-			fmt.Printf("unsigned  %s; they could go on with the old history\n%s\n", reason, foundNext)
-		}
-		if reason != "" || err != nil {
-			return err
-		}
-	}
-	err = store.Authorize(vfs.OS{}, dataDir, folder)
-	if err == nil {
-		fmt.Printf("signed    by the authority in %s; this history replaces the cluster's once its cores have met\n", authority)
-	}
-	return err
 }

@@ -8,11 +8,9 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/operator/admin"
-	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
 	"tidewater.example/tidewater/internal/storage/restore"
@@ -30,9 +28,7 @@ type restoreCommand struct {
 	OfEpoch    uint64     `help:"Take the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
 	OfCluster  string     `help:"The id of another cluster, whose log it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
 	lossFlag
-	Authority string `help:"The folder of the cluster's authority, if this machine has it, in place of \"tidewater found\". Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
-	// A core's configuration says where the restored cores will run, which proves nothing about the old ones.
-	Cores addresses `help:"The address at which each core has last run. With the authority's folder, it signs only if all are stopped." placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES" noconfig:""`
+	Authority string `help:"The folder of the cluster's authority, if this machine has it, for the revocations by which an archive is checked. Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
 	// Epoch is accepted and ignored, so that scripts written for the first release still run.
 	Epoch uint64 `hidden:""`
 }
@@ -53,38 +49,14 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	authority := cmp.Or(c.Authority, admin.FolderOf(c.Credentials))
-	var report store.Report
-	err = draftSigned(authority, id.Cluster, c.DataDir, func() error {
-		return interruptible(ctx, func() (_ store.Report, err error) {
-			report, err = c.draft(ctx, credentials, id)
-			return report, err
-		})
-	}, func(folder *admin.Folder) (string, error) {
-		local, _ := devcluster.Load(authority) // Only the folder of "tidewater dev" lists its nodes.
-		return admin.Client{Credentials: credentials}.WhyNotSign(ctx, folder, admin.OldCores{
-			List: report.Cores.InForce(facts.Founders(id.Cluster, credentials.CoreNames()...)), Founders: report.Founders,
-			Given: append(local.Addresses(identity.Core), c.Cores...),
-		})
-	})
+	err = interruptible(ctx, func() (store.Report, error) { return c.draft(ctx, credentials, id) })
 	if errors.Is(err, store.ErrIdentity) {
 		return fmt.Errorf("%w; to take over another cluster's history, give its id with --of-cluster", err)
 	}
 	if err != nil {
 		return err
 	}
-	if authority == "" {
-		fmt.Println(foundNext)
-		return nil
-	}
-	folder, err := admin.OpenFolder(authority)
-	if err == nil {
-		err = folder.LeaveIssued(c.DataDir)
-	}
-	if err != nil {
-		return fmt.Errorf("the roster may lack receivers that joined after the backup, "+
-			"so start the cores and run \"tidewater found\": %w", err)
-	}
+	fmt.Println(foundNext)
 	return nil
 }
 

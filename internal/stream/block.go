@@ -44,7 +44,7 @@ type Header struct {
 	Lease LeaseClock
 	// Grain is how finely the block is cut.
 	Grain Grain
-	// Restores counts the restores before this block's commands. The block that opens a restored history adds one.
+	// Restores rises in the block that opens a restored history, to its epoch's number. Up to v0.5.0 it was a count.
 	Restores uint64
 	// later holds the fields of a later format as they came, so that a signature holds through this node.
 	later string

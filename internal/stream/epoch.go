@@ -94,7 +94,13 @@ func ReadEpoch(r *codec.Reader) Epoch {
 	return e
 }
 
-// RestoreClientGap is the least that the empty block which opens a restored epoch
-// adds to LastClient. Cores forget every client at such a jump, and never hand out
-// an id that the lost part of the history may have used.
+// RestoreClientGap is the jump in LastClient by which cores know the block that opens a restored epoch, up to format 6.
 const RestoreClientGap ClientID = 1 << 32
+
+// RestoreClientGap returns the least that such a block of format f adds to LastClient.
+func (f Format) RestoreClientGap() ClientID {
+	if f >= Format7 {
+		return 0
+	}
+	return RestoreClientGap
+}

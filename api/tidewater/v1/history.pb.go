@@ -60,19 +60,16 @@ func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
 type GetHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Where the core says that others reach it.
-	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// Set while its log is formatted or restored, and not founded: the manifest that it needs, with no signature.
-	// The cores are those of its list, and the rank is the highest that it has seen.
-	WantedManifest []byte `protobuf:"bytes,3,opt,name=wanted_manifest,json=wantedManifest,proto3" json:"wanted_manifest,omitempty"`
 	// The highest signed history that it has seen, in PEM.
 	History []byte `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	// A later history has replaced this core's.
 	Ended bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	// As in its status.
 	WaitingFor string `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	// Which history its log holds, or is drafted for. A core of v0.4.0 does not say.
-	Charter       []byte `protobuf:"bytes,7,opt,name=charter,proto3" json:"charter,omitempty"`
+	// Which history its log holds, or is drafted for.
+	Charter []byte `protobuf:"bytes,7,opt,name=charter,proto3" json:"charter,omitempty"`
+	// What the authority needs to begin a history with this core. A core of v0.5.0 makes none.
+	Offer         []byte `protobuf:"bytes,8,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,20 +111,6 @@ func (x *GetHistoryResponse) GetName() string {
 	return ""
 }
 
-func (x *GetHistoryResponse) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *GetHistoryResponse) GetWantedManifest() []byte {
-	if x != nil {
-		return x.WantedManifest
-	}
-	return nil
-}
-
 func (x *GetHistoryResponse) GetHistory() []byte {
 	if x != nil {
 		return x.History
@@ -156,11 +139,18 @@ func (x *GetHistoryResponse) GetCharter() []byte {
 	return nil
 }
 
+func (x *GetHistoryResponse) GetOffer() []byte {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
 type AuthorizeHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In PEM. A core ignores one for another log than it has.
+	// In PEM.
 	Manifest []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// The draft that it was signed for, if the authority has added what it knows of the restores since the backup.
+	// The charter that it was signed for. A core ignores one that does not name its log.
 	Charter       []byte `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -251,16 +241,15 @@ var File_tidewater_v1_history_proto protoreflect.FileDescriptor
 const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1atidewater/v1/history.proto\x12\ftidewater.v1\"\x13\n" +
-	"\x11GetHistoryRequest\"\xd6\x01\n" +
+	"\x11GetHistoryRequest\"\xb5\x01\n" +
 	"\x12GetHistoryResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12'\n" +
-	"\x0fwanted_manifest\x18\x03 \x01(\fR\x0ewantedManifest\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\fR\ahistory\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
 	"waitingFor\x12\x18\n" +
-	"\acharter\x18\a \x01(\fR\acharter\"O\n" +
+	"\acharter\x18\a \x01(\fR\acharter\x12\x14\n" +
+	"\x05offer\x18\b \x01(\fR\x05offerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"O\n" +
 	"\x17AuthorizeHistoryRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x18\n" +
 	"\acharter\x18\x02 \x01(\fR\acharter\"\x1a\n" +

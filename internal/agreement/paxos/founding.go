@@ -1,19 +1,14 @@
 package paxos
 
-// A history gets its name from the cores, before any of them votes.
+// A history begins with a charter from the authority: see record.Past.Next.
 //
-// Format and restore leave a log Drafted. Once the first of the drafted cores has heard that all others are Blank, or
-// drafted alike and under its manifest, and that the drafted ones are a majority, it draws a number and stores it with
-// the ids of their logs. Each of those logs stores the first number that names it, which is its pledge. A number that a
-// majority has pledged is Founded. history.go has the rules for manifests.
+// Format and restore leave a log Drafted, and a draft does nothing. A charter names the logs that the authority has met.
+// Each of those stores it, which is its pledge, and takes it from the authority or from another core. A charter that a
+// majority has pledged is Founded. If too few can still take it, the authority signs a higher one, which replaces the pledges.
+// A Founded log takes no other, and only a majority of those commits, so the drafts commit in one history at most.
 //
-// A log pledges once, so one drafting founds at most one number. A number is drawn
-// by a process and not kept in a draft or a manifest, so a copy of a draft founds another. And a
-// log that was drafted later is not among the founders, so it never passes for a
-// whole log of an epoch in which its core may have voted.
-//
-// Two numbers would split the pledges for good. A second is drawn only if the first's core has turned Blank, and only
-// on the others' word since. They in turn take no pledge that the lost log sent before it was lost.
+// A log that was drafted later is not among the founders, so it never passes for a whole log of an epoch in which its core may
+// have voted. No draft stores a signature, so copies of drafts need another charter, and that has another number.
 
 import (
 	"time"
@@ -32,11 +27,8 @@ type founding struct {
 	heard    Set
 	// sure are those of them that were sure by that word.
 	sure Set
-	// blankAt is when a core was last found to be Blank.
-	blankAt time.Duration
-	// latest is the highest history that is known to count. A draft needs a manifest above spentRank.
+	// latest is the highest history that is known to count.
 	latest    record.History
-	spentRank uint64
 	listenFor time.Duration
 }
 
@@ -45,17 +37,12 @@ type Founding struct {
 	Stage record.Stage
 	// Silent are the cores that it has not heard, and Blank those with empty logs.
 	Silent, Blank Set
-	// Unsigned says that a draft lacks a manifest under which it may be founded.
-	Unsigned bool
 }
 
 // Founding returns the state of the founding, as far as this core is concerned.
 func (n *Node) Founding() Founding {
 	f := &n.founding
-	return Founding{
-		Stage: f.charter.Stage, Silent: n.view.Others() &^ f.heard, Blank: n.inStage(record.Blank),
-		Unsigned: f.charter.Stage == record.Drafted && !n.authorized(),
-	}
+	return Founding{Stage: f.charter.Stage, Silent: n.view.Others() &^ f.heard, Blank: n.inStage(record.Blank)}
 }
 
 // Strangers returns the cores that hold another history than this one, which is
@@ -66,16 +53,14 @@ func (n *Node) Strangers() Set {
 		switch {
 		case own.Stage == record.Blank || theirs.Stage == record.Blank:
 			return false
-		case own.Stage == record.Drafted && theirs.Stage == record.Drafted:
-			return !own.DraftedLike(theirs)
 		case own.Stage == record.Founded && theirs.Stage == record.Founded:
 			return own.Epoch != theirs.Epoch
-		case own.Stage < theirs.Stage:
-			return !mayJoin(n.view.Self, own, theirs)
-		case own.Stage > theirs.Stage:
-			return !mayJoin(c, theirs, own)
+		case theirs.Stage == record.Founded:
+			return !own.SameLog(theirs, n.view.Self)
+		case own.Stage == record.Founded:
+			return !own.SameLog(theirs, c)
 		default:
-			return own.Epoch != theirs.Epoch
+			return !own.DraftedLike(theirs)
 		}
 	})
 }
@@ -90,24 +75,13 @@ func (n *Node) inStage(stage record.Stage) Set {
 	return n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs.Stage == stage })
 }
 
-// mayJoin reports whether a core's log, which has the charter own, is among another's founders.
-func mayJoin(c record.Core, own, other record.Charter) bool {
-	return other.Founders[c] == own.Founders[c]
-}
-
 // shareEpoch notes the sender's charter, and reports whether its status is of use:
 // it is if both are in one epoch or in none, unless its log is undone. That of a Blank core always is.
 func (n *Node) shareEpoch(s *Status) bool {
 	f := &n.founding
 	switch theirs := &f.charters[s.From]; {
 	case s.Charter != nil:
-		stage, wasBlank := s.Charter.Stage, n.inStage(record.Blank).Has(s.From)
-		if wasBlank && (stage == record.Drafted || stage == record.Pledged) && !n.founded() && !n.sentSinceBlank(s) {
-			return false
-		}
-		if *theirs = *s.Charter; stage == record.Blank && !wasBlank {
-			f.blankAt = n.now
-		}
+		*theirs = *s.Charter
 	case n.founded():
 		*theirs = record.Charter{Stage: record.Founded, Epoch: s.Epoch}
 	default:
@@ -122,9 +96,6 @@ func (n *Node) shareEpoch(s *Status) bool {
 	n.view.Peers[s.From] = Peer{}
 	return false
 }
-
-// sentSinceBlank reports whether a status's echo shows that it was sent after blankAt.
-func (n *Node) sentSinceBlank(s *Status) bool { return s.Echo[n.view.Self] >= n.founding.blankAt }
 
 // charterToTell returns the charter for a status, or nil if no core is known to need it.
 func (n *Node) charterToTell() *record.Charter {
@@ -144,22 +115,45 @@ func (n *Node) found() {
 		}
 		return
 	}
-	if n.joinLate() {
-		return
-	}
 	for c := range f.heard.All() {
-		if theirs := f.charters[c]; theirs.Stage > f.charter.Stage && mayJoin(n.view.Self, f.charter, theirs) {
+		theirs := f.charters[c]
+		if theirs.Stage == record.Founded && f.charter.Stage == record.Pledged && theirs.Epoch == f.charter.Epoch {
 			n.setCharter(theirs)
 		}
-		n.shareManifest(f.charters[c])
-	}
-	if f.charter.Stage == record.Drafted {
-		n.drawNumber()
+		n.Pledge(theirs)
 	}
 	pledged := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == f.told })
-	if next := f.told; !n.founded() && next.Stage == record.Pledged && n.view.majorityIn(pledged|Only(n.view.Self)) {
+	if next := f.told; next == f.charter && next.Stage == record.Pledged && n.view.majorityIn(pledged|Only(n.view.Self)) {
 		next.Stage = record.Founded
 		n.setCharter(next)
+	}
+	if !n.founded() {
+		n.joinLate()
+	}
+}
+
+// Offer returns what the authority needs to know of this core, but for its name and its own address. clock is this core's.
+func (n *Node) Offer(clock stream.Time) record.Offer {
+	f, list := &n.founding, &n.members.applied
+	o := record.Offer{
+		Place: n.view.Self, Charter: f.charter, Generation: list.Generation, Voters: uint64(rolesOf(list).members()),
+		Latest: f.latest.ID(), Draw: stream.DrawEpoch(clock.UTC(), f.draw), LeastClient: n.seq.LeastClientAfterRestore(),
+	}
+	if f.charter.Waits() && n.Seated() {
+		o.Founder = f.charter.Founders[n.view.Self]
+	}
+	for place, seat := range list.With(n.me.Spares).Seats {
+		if seat.Role != "" {
+			o.Cores[place] = record.Hint{Name: seat.Name, Address: seat.Address, Since: seat.Since}
+		}
+	}
+	return o
+}
+
+// Pledge takes a charter that the authority has signed, if that names this log. The caller checks the signature.
+func (n *Node) Pledge(c record.Charter) {
+	if n.founding.charter.Takes(c, n.view.Self) {
+		n.setCharter(c)
 	}
 }
 
@@ -185,19 +179,14 @@ func (n *Node) witnessedBy(cores Set, charter record.Charter) bool {
 	return m.knownIn == charter.ID() && m.known.Frozen && r.covered.Has(n.view.Self) && r.witnesses&^(cores&n.founding.sure) == 0
 }
 
-// joinLate is for a draft that was away while its core met the founders with an empty
-// disk. It holds a true start of their history, but none of the core's votes. So it joins
-// as a Blank log would, once it has stored that it is not whole.
-func (n *Node) joinLate() bool {
-	own := n.founding.charter
-	if own.Stage != record.Drafted {
-		return false
-	}
+// joinLate is for a draft that was away while its core met the authority with an empty disk, or whose pledge another has beaten.
+// It holds a true start of the founders' history, but perhaps none of the core's votes. So it joins as a Blank log
+// would, once it has stored that it is not whole.
+func (n *Node) joinLate() {
+	own, self := n.founding.charter, n.view.Self
 	charter, ok := n.foundedByOthers()
-	draft := charter
-	draft.Epoch.Number, draft.Opener.LastClient = 0, own.Opener.LastClient
-	if !ok || charter.Founders[n.view.Self] != 0 || !own.DraftedLike(draft) {
-		return false
+	if !ok || !own.DraftedLike(charter) || charter.Founders[self] != 0 && !own.SameLog(charter, self) {
+		return
 	}
 	if n.disk.whole {
 		n.disk.whole = false
@@ -205,39 +194,6 @@ func (n *Node) joinLate() bool {
 	} else if !n.disk.voter.Whole {
 		n.setCharter(charter)
 	}
-	return true
-}
-
-// drawNumber tells the others which drafts this core has heard of. The first of
-// the drafted cores draws once they all say the same.
-func (n *Node) drawNumber() {
-	f, self := &n.founding, n.view.Self
-	next := f.charter
-	if n.listening() || !n.authorized() {
-		f.told = next
-		return
-	}
-	alike := n.inStage(record.Drafted) &^ n.Strangers()
-	for c := range alike.All() {
-		next.Founders[c] = f.charters[c].Founders[c]
-	}
-	n.gossip.due = n.gossip.due || next != f.told
-	f.told = next
-	agreed := alike.Where(func(c record.Core) bool {
-		latest := &n.view.Peers[c].Status
-		return latest.Charter != nil && *latest.Charter == next && n.sentSinceBlank(latest)
-	})
-	if agreed|n.inStage(record.Blank) != n.view.Others() || !n.view.majorityIn(agreed|Only(self)) || (agreed|Only(self)).First() != self {
-		return
-	}
-	floor := max(next.Epoch.Parent, next.Opener.Branch.Number, f.latest.Epoch.Number)
-	next.Stage, next.Epoch.Number = record.Pledged, stream.DrawAbove(floor, n.draw())
-	if next.Opener.Number > 0 {
-		// Epochs' numbers rise faster than clients can register, so two restores of
-		// one backup hand out different ids.
-		next.Opener.LastClient += stream.ClientID(next.Epoch.Number - next.Epoch.Parent)
-	}
-	n.setCharter(next)
 }
 
 // draw returns Config.Draw. Numbers never come down again, and must stay below 2^53. So one from
@@ -253,7 +209,7 @@ func (n *Node) draw() uint64 {
 
 // ClientFloor returns an id above all that a lost history may have handed out. Formatted disks and old copies
 // know nothing of those, so ids follow the clocks, as the numbers of epochs do, and that is faster than clients can
-// register. It keeps the lead over the clocks that a restore has given them. clock is this core's.
+// register. It keeps the charter's lead over the clocks. clock is this core's.
 func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
 	if n.medianClock() != 0 { // else it has yet to read most clocks
 		clock = n.agreedTime()
@@ -268,14 +224,19 @@ func (n *Node) setCharter(c record.Charter) {
 	f.charter, n.out.Charter = c, &c
 	n.storeVoter()
 	if c.Stage == record.Pledged {
-		n.afterSync(func() { f.told = f.charter })
+		n.afterSync(func() {
+			if f.charter == c {
+				f.told, n.gossip.due = c, true
+			}
+		})
+		n.enterGeneration() // for the manifest's addresses
 		return
 	}
 	f.told, n.me.Epoch, n.gossip.due = c, c.Epoch, true
 	for p := range n.view.Others().All() {
 		n.view.Peers[p] = Peer{} // What it said was of no epoch.
 	}
-	n.enterGeneration() // for the manifest's addresses
+	n.enterGeneration()
 	if n.members.knownIn != c.ID() {
 		n.know(n.members.applied)
 	}

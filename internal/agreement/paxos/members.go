@@ -200,7 +200,7 @@ func (n *Node) receiveSeating(s Seating) {
 		later = later && theirs.Epoch == own.Epoch.Number && !n.undone(s.Last) &&
 			s.Last.Branch.Number >= n.seq.Last().Branch.Number // see View.furthestTold
 	case own.Stage != record.Blank:
-		later = later && s.Charter.Stage == record.Founded && mayJoin(n.view.Self, own, s.Charter)
+		later = later && s.Charter.Stage == record.Founded && own.SameLog(s.Charter, n.view.Self)
 	case n.founding.latest.ID().After(theirs):
 		later = false
 	case (theirs.Epoch == 0) != (m.knownIn.Epoch == 0):

@@ -29,7 +29,7 @@ type Config struct {
 	// Run is random, not 0, and new for every process.
 	Run record.Run
 	// Charter is the log's. Draw, from stream.DrawEpoch, is new for every process,
-	// and becomes the number of any epoch or branch that it falls to this core to propose.
+	// and becomes the number of any branch that it falls to this core to propose.
 	Charter record.Charter
 	Draw    uint64
 	// ListenFor is how long it takes, from the start and without stalls, to hear a core that dials this one.

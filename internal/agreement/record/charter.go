@@ -1,6 +1,9 @@
 package record
 
 import (
+	"cmp"
+	"crypto/sha256"
+
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -13,9 +16,9 @@ const (
 	Blank Stage = iota
 	// Drafted is a log that was formatted or restored. Its epoch has no number yet.
 	Drafted
-	// Pledged is a log that has taken a number, which a majority may not have.
+	// Pledged is a log that has taken a charter from the authority, which a majority may not have.
 	Pledged
-	// Founded is a log whose number a majority has stored. Only then does the
+	// Founded is a log whose charter a majority has stored. Only then does the
 	// core vote, sign or serve.
 	Founded
 )
@@ -25,13 +28,13 @@ const (
 type Charter struct {
 	Stage Stage
 	Epoch stream.Epoch
-	// Opener is the empty block that follows the backup in a restored epoch. It is
-	// zero in any other.
+	// Opener is the empty block that follows the backup in a restored epoch. In any other, only
+	// its LastClient may be set.
 	Opener stream.Header
 	// Founders has the id of each log that was drafted for this epoch, by core.
 	// A Drafted log knows only its own.
 	Founders [MaxCores]uint64
-	// Manifest is the authority's. A Drafted log may have none yet.
+	// Manifest is the authority's. It is zero in a draft.
 	Manifest Manifest
 	// Ended says that another history has replaced this one. Successor is that one, if it is signed.
 	Ended     bool
@@ -41,8 +44,43 @@ type Charter struct {
 // ID returns the place of the log's history among the others.
 func (c Charter) ID() HistoryID { return HistoryID{c.Manifest.Rank, c.Epoch.Number} }
 
-// Origin is for a Drafted log.
-func (c Charter) Origin() Origin { return OriginOf(c.Epoch, c.Opener) }
+// IsRestore reports whether the history goes on from a backup.
+func (c Charter) IsRestore() bool { return c.Opener.Number > 0 }
+
+// Origin returns what a manifest must say to be that of c.
+func (c Charter) Origin() Origin {
+	return Origin{
+		Parent: c.Epoch.Parent, Block: max(c.Opener.Number, 1) - 1, FirstIndex: c.Epoch.FirstIndex,
+		Hash: sha256.Sum256(c.AppendFounding(nil)),
+	}
+}
+
+// DraftedLike reports whether two logs were both formatted, or made from equal backups. It leaves out what a founding adds.
+func (c Charter) DraftedLike(other Charter) bool {
+	c.Epoch = c.Epoch.RecallingAs(other.Epoch)
+	c.Epoch.Number, c.Opener.Restores, c.Opener.LastClient = other.Epoch.Number, other.Opener.Restores, other.Opener.LastClient
+	return c.Epoch == other.Epoch && c.Opener == other.Opener
+}
+
+// SameLog reports whether two charters name the same log for a core.
+func (c Charter) SameLog(other Charter, core Core) bool {
+	return c.Founders[core] == other.Founders[core]
+}
+
+// Waits reports whether the log was formatted or restored, and its history is not founded yet.
+func (c Charter) Waits() bool { return c.Stage == Drafted || c.Stage == Pledged }
+
+// Takes reports whether a core whose log has c may take a signed charter as a founder.
+func (c Charter) Takes(next Charter, core Core) bool {
+	return c.Waits() && next.Stage >= Pledged && next.ID().After(c.ID()) && c.SameLog(next, core) && c.DraftedLike(next)
+}
+
+// ClientLead returns how far a history's client ids are ahead of the clocks. It is 0 unless a log of format 6
+// or earlier was restored, and never falls from one history to the next.
+func (c Charter) ClientLead() stream.ClientID {
+	number := stream.ClientID(cmp.Or(c.Epoch.Number, c.Epoch.Parent))
+	return max(c.Opener.LastClient, number) - number
+}
 
 // Append appends the encoding of c, in two parts.
 func (c Charter) Append(b []byte) []byte { return c.AppendSigned(c.AppendFounding(b)) }

@@ -8,9 +8,6 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// FirstRank is the rank of the manifest that is signed when a cluster's authority is made.
-const FirstRank = 1
-
 // Manifest is the authority's word that a history may begin. The zero Manifest, of rank 0, is
 // that of a history from before format 5.
 type Manifest struct {
@@ -18,7 +15,7 @@ type Manifest struct {
 	Rank, ID uint64
 	Origin   Origin
 	// Cores says where the cores were found, by place, and Generation which list of cores they are of.
-	// It is empty if they were not asked.
+	// It is empty after a format.
 	Cores      [MaxCores]Hint
 	Generation uint64
 	// Moved says that a core was found elsewhere than the others had it.
@@ -32,7 +29,7 @@ type Origin struct {
 	Parent, Block uint64
 	// FirstIndex is the index of the history's first command of its own.
 	FirstIndex uint64
-	// Hash covers the epoch's forks and the header that follows Block. Those identify all earlier blocks.
+	// Hash covers the charter: the epoch, the header that follows Block, and the founders.
 	Hash [sha256.Size]byte
 }
 
@@ -43,18 +40,12 @@ type Hint struct {
 	Since uint64
 }
 
-// OriginOf returns the origin of a draft with an epoch and an opener.
-func OriginOf(epoch stream.Epoch, opener stream.Header) Origin {
-	return Origin{
-		Parent: epoch.Parent, Block: max(opener.Number, 1) - 1, FirstIndex: epoch.FirstIndex,
-		Hash: sha256.Sum256(opener.Append(epoch.Append(nil))),
-	}
+func (h Hint) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b, h.Name), h.Address), h.Since)
 }
 
-// SamePlace reports whether two origins are equal, but perhaps for the hash, which changes with an amendment.
-func (o Origin) SamePlace(other Origin) bool {
-	o.Hash = other.Hash
-	return o == other
+func readHint(r *codec.Reader) Hint {
+	return Hint{Name: string(r.Bytes()), Address: string(r.Bytes()), Since: r.Uint()}
 }
 
 // Addresses returns those of the hints.
@@ -75,7 +66,7 @@ func (m Manifest) Statement() []byte {
 		}
 		b = codec.AppendUint(codec.AppendBytes(b, m.Origin.Hash[:]), m.Generation)
 		for _, hint := range m.Cores {
-			b = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b, hint.Name), hint.Address), hint.Since)
+			b = hint.append(b)
 		}
 		return codec.AppendBool(b, m.Moved)
 	})
@@ -94,7 +85,7 @@ func ReadManifest(r *codec.Reader) (m Manifest) {
 		copy(m.Origin.Hash[:], r.Bytes())
 		m.Generation = r.Uint()
 		for place := range m.Cores {
-			m.Cores[place] = Hint{Name: string(r.Bytes()), Address: string(r.Bytes()), Since: r.Uint()}
+			m.Cores[place] = readHint(r)
 		}
 		m.Moved = r.Bool()
 	})
@@ -102,8 +93,8 @@ func ReadManifest(r *codec.Reader) (m Manifest) {
 	return m
 }
 
-// HistoryID orders a cluster's histories. The authority's rank comes first. The epoch's number only
-// tells apart two foundings under one manifest, and is 0 until a founding.
+// HistoryID orders a cluster's histories. The authority's rank comes first. The epoch's number tells
+// apart two of one rank, and is 0 in a draft.
 type HistoryID struct{ Rank, Epoch uint64 }
 
 // After reports whether h takes the place of another history.

@@ -1,127 +1,244 @@
 package record
 
-// A backup knows nothing of the restores that came after it, but the authority has signed them. So before it signs a draft, it
-// amends three things there: the count of restores, the lead of client ids, and the epochs that are recalled. The manifest's
-// origin covers all three, so a core takes them only with the signature. A core of v0.4.0 would take an amended draft for
-// one of another backup, so a log of format 5 stays as it is.
+// Only the authority begins a history. Past.Next is the whole rule: it meets every core, and writes the charter that
+// their logs may take. The authority records that charter, and then signs it.
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
+	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// maxFounded is how many restored histories a Past keeps, the latest.
-const maxFounded = 64
+// maxPast is how many charters a Past keeps, the latest.
+const maxPast = 64
 
-// Past is what the authority knows of a cluster's restores. The zero Past knows of none.
-type Past struct {
-	// latest is the restore that was last signed for, as amended. Its Founders are the logs that are known to belong to it.
-	latest Charter
-	// founded has the restored histories that a core was seen to hold, in that order.
-	founded []Charter
-}
+// Past has the charters that the authority has signed, oldest first, without their manifests. A backup knows
+// nothing of the histories that came after it, so each new charter takes from here what it must pass or recall.
+type Past []Charter
 
-// Amendable reports whether c is of a restore that takes amendments.
-func (c Charter) Amendable() bool { return c.Opener.Format >= stream.Format6 }
+var (
+	// ErrNoDraft says that no core waits for a history to begin.
+	ErrNoDraft = errors.New("no core is formatted or restored")
+	// ErrUnlike says that the drafts can never be founded together.
+	ErrUnlike = errors.New("were not restored from the same backup")
+)
 
-// AmendedAs returns the draft c with the amendments of another.
-func (c Charter) AmendedAs(other Charter) Charter {
-	if c.Amendable() {
-		c.Epoch = c.Epoch.RecallingAs(other.Epoch)
-		c.Opener.Restores, c.Opener.LastClient = other.Opener.Restores, other.Opener.LastClient
+// Next returns the charter for the cores that have made some offers, or says what stands in the way. Its manifest has a
+// rank above the one given, and no signature. But if enough cores can still take a charter that was signed before, it returns that.
+func (p Past) Next(offers []Offer, rank uint64) (Charter, error) {
+	drafts := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return o.Founder == 0 })
+	if len(drafts) == 0 {
+		return Charter{}, ErrNoDraft
 	}
-	return c
-}
-
-// DraftedLike reports whether two drafts were both formatted, or made from equal backups.
-func (c Charter) DraftedLike(other Charter) bool {
-	c = c.AmendedAs(other)
-	return c.Epoch == other.Epoch && c.Opener == other.Opener
-}
-
-// WithFounders returns c with another's founders in the places for which it has none.
-func (c Charter) WithFounders(other Charter) Charter {
-	for place, id := range other.Founders {
-		c.Founders[place] = cmp.Or(c.Founders[place], id)
-	}
-	return c
-}
-
-// HasFounders reports whether all of another's founders are among those of c.
-func (c Charter) HasFounders(other Charter) bool { return other.WithFounders(c).Founders == c.Founders }
-
-// ClientLead returns how far a history's client ids are ahead of the clocks. Its founding keeps that as it is in the draft.
-func (c Charter) ClientLead() stream.ClientID {
-	number := stream.ClientID(cmp.Or(c.Epoch.Number, c.Epoch.Parent))
-	return max(c.Opener.LastClient, number) - number
-}
-
-// Note takes the charter of any core.
-func (p *Past) Note(c Charter) {
-	if c.Stage != Founded || c.Opener.Number == 0 {
-		return
-	}
-	if c.Opener.Restores >= p.latest.Opener.Restores {
-		p.latest.Stage = Founded // Its count is spent.
-	}
-	if !slices.ContainsFunc(p.founded, func(known Charter) bool { return known.Epoch == c.Epoch }) {
-		p.founded = append(p.founded, Charter{Stage: Founded, Epoch: c.Epoch, Opener: c.Opener})
-		p.founded = p.founded[max(len(p.founded)-maxFounded, 0):]
-	}
-}
-
-// Outranks reports whether a restore is known to take the place of a history that the authority has not signed for.
-func (p *Past) Outranks(h History) bool {
-	signed := func(c Charter) bool { return c.Opener.Format >= stream.Format5 }
-	return h.Manifest.Rank == FirstRank && slices.ContainsFunc(p.founded, signed)
-}
-
-// Amend returns a draft as it is to be signed. Its Founders are the logs that the signature is for.
-func (p *Past) Amend(draft Charter) Charter {
-	if !draft.Amendable() {
-		return draft
-	}
-	if !p.goesOnWith(draft) {
-		next := Charter{Stage: Drafted, Epoch: draft.Epoch, Opener: draft.Opener}.after(p.latest)
-		for _, past := range slices.Backward(p.founded) {
-			next = next.after(past)
-			next.Epoch = next.Epoch.Recalling(next.Opener.Branch, past.Epoch, past.Opener.Branch)
+	for _, other := range drafts {
+		if !other.Charter.DraftedLike(drafts[0].Charter) {
+			return Charter{}, unlike(drafts[0], other)
 		}
-		p.latest = next
 	}
-	p.latest = p.latest.WithFounders(draft)
-	return draft.AmendedAs(p.latest)
+	m, err := meet(drafts, offers)
+	if err != nil {
+		return Charter{}, err
+	}
+	for _, draft := range drafts {
+		if m.canFinish(draft.Charter) {
+			return draft.Charter, nil
+		}
+	}
+	if err := m.checkMajority(); err != nil {
+		return Charter{}, err
+	}
+
+	latest := HistoryID{Rank: rank}
+	for _, o := range offers {
+		latest.Rank = max(latest.Rank, o.Latest.Rank, o.Charter.Manifest.Rank)
+		latest.Epoch = max(latest.Epoch, o.Latest.Epoch, o.Charter.Epoch.Number)
+	}
+	next := p.following(drafts[0], latest.Epoch, m.draw())
+	for _, o := range m.cores {
+		next.Founders[o.Place] = o.Founder
+	}
+	next.Manifest = m.manifest
+	next.Manifest.Rank, next.Manifest.Origin = latest.Rank+1, next.Origin()
+	assert.That(next.ID().After(latest) && !p.Replaces(next.Epoch), "a new history comes after all that are known")
+	return next, nil
 }
 
-// after returns the draft c with a higher count of restores than another's, and at least its lead.
-func (c Charter) after(other Charter) Charter {
-	c.Opener.Restores = max(c.Opener.Restores, other.Opener.Restores+1)
-	c.Opener.LastClient = max(c.Opener.LastClient, stream.ClientID(c.Epoch.Parent)+other.ClientLead())
-	return c
+// following returns a draft's charter with a number above a floor and all earlier ones.
+func (p Past) following(draft Offer, floor, draw uint64) Charter {
+	next := Charter{Stage: Pledged, Epoch: draft.Charter.Epoch, Opener: draft.Charter.Opener}
+	floor = max(floor, next.Epoch.Parent, next.Opener.Branch.Number, next.Opener.Restores)
+	lead := draft.Charter.ClientLead()
+	for _, earlier := range slices.Backward(p) {
+		floor, lead = max(floor, earlier.Epoch.Number), max(lead, earlier.ClientLead())
+		if next.IsRestore() && earlier.IsRestore() && earlier.Epoch.Number != 0 {
+			next.Epoch = next.Epoch.Recalling(next.Opener.Branch, earlier.Epoch, earlier.Opener.Branch)
+		}
+	}
+	next.Epoch.Number = stream.DrawAbove(floor, draw)
+	// Epochs' numbers rise faster than clients can register, so these ids are above those of every earlier history.
+	next.Opener.LastClient = stream.ClientID(next.Epoch.Number) + lead
+	if next.IsRestore() {
+		next.Opener.LastClient = max(next.Opener.LastClient, draft.LeastClient)
+		next.Opener.Restores = next.Epoch.Number
+	}
+	return next
 }
 
-// goesOnWith reports whether a draft belongs to the latest restore. One restore takes many signatures, but has one log for each core.
-func (p *Past) goesOnWith(draft Charter) bool {
-	return p.latest.Stage == Drafted && draft.DraftedLike(p.latest) && p.latest.WithFounders(draft).HasFounders(draft)
+// With returns p with one more charter.
+func (p Past) With(c Charter) Past {
+	c.Manifest = Manifest{}
+	return slices.Concat(p[max(len(p)+1-maxPast, 0):], Past{c})
 }
 
-// Append appends the encoding of p: the first parts of its charters, from the latest draft on.
-func (p *Past) Append(b []byte) []byte {
-	b = p.latest.AppendFounding(b)
-	for _, c := range p.founded {
+// Replaces reports whether the authority has begun a later history than that of an epoch.
+func (p Past) Replaces(epoch stream.Epoch) bool {
+	return slices.ContainsFunc(p, func(c Charter) bool { return c.Epoch.Number > epoch.Number })
+}
+
+// Append appends the encoding of p: the first part of each charter.
+func (p Past) Append(b []byte) []byte {
+	for _, c := range p {
 		b = c.AppendFounding(b)
 	}
 	return b
 }
 
 // ReadPast reads all that Past.Append wrote.
-func ReadPast(r *codec.Reader) Past {
-	p := Past{latest: ReadFounding(r)}
+func ReadPast(r *codec.Reader) (p Past) {
 	for r.Len() > 0 && r.Err() == nil {
-		p.founded = append(p.founded, ReadFounding(r))
+		p = append(p, ReadFounding(r))
 	}
 	return p
+}
+
+func unlike(a, b Offer) error {
+	ours, theirs := a.Charter.Epoch, b.Charter.Epoch
+	how := fmt.Sprintf("their logs go on at index %d of epoch %d, and at %d of %d", ours.FirstIndex, ours.Parent, theirs.FirstIndex, theirs.Parent)
+	if ours.Parent == theirs.Parent && ours.FirstIndex == theirs.FirstIndex {
+		how = fmt.Sprintf("their logs differ, although both go on at index %d of epoch %d", ours.FirstIndex, ours.Parent)
+	}
+	return fmt.Errorf("%s and %s %w: %s. Format them all again, or restore them all from the same sources", a.Name, b.Name, ErrUnlike, how)
+}
+
+// meeting has an offer of each core in the drafts' list. Each of those is a draft, or has an empty log.
+type meeting struct {
+	cores  []Offer
+	voters uint64
+	// manifest says where the cores of a restore are.
+	manifest Manifest
+}
+
+// meet needs every core. One that is silent may hold another history, or a charter that was signed before.
+func meet(drafts, offers []Offer) (meeting, error) {
+	m := meeting{voters: drafts[0].Voters, manifest: listOf(drafts)}
+	var silent, others []string
+	for place, hint := range m.manifest.Cores {
+		if hint.Name == "" {
+			continue
+		}
+		o, answered := offerOf(offers, Core(place), hint)
+		switch {
+		case !answered:
+			silent = append(silent, hint.Name)
+		case o.Founder == 0 && o.Charter.Stage != Blank:
+			others = append(others, hint.Name)
+		case o.At != "" && o.At != hint.Address:
+			m.manifest.Cores[place].Address = o.Address
+			m.manifest.Moved = m.manifest.Moved || o.Address != hint.Address
+		}
+		m.cores = append(m.cores, o)
+	}
+	if len(others) > 0 {
+		return m, fmt.Errorf("the log of %s is of another history. To replace only some cores, empty their data folders; "+
+			"to start the cluster over, format every core, or restore every core from one backup", strings.Join(others, ", "))
+	}
+	if len(silent) > 0 {
+		return m, fmt.Errorf("every core must answer, if need be with an empty folder; start or reconnect %s", strings.Join(silent, ", "))
+	}
+	if !drafts[0].Charter.IsRestore() {
+		m.manifest = Manifest{} // No backup has brought old addresses, so the configurations hold.
+	}
+	return m, nil
+}
+
+// listOf returns the drafts' list of cores, with the address of the latest spare that any knows of.
+func listOf(drafts []Offer) Manifest {
+	m := Manifest{Cores: drafts[0].Cores, Generation: drafts[0].Generation}
+	for _, draft := range drafts {
+		for place, hint := range draft.Cores {
+			known := m.Cores[place]
+			m.Moved = m.Moved || (hint.Since != known.Since && hint.Address != known.Address)
+			if hint.Since > known.Since {
+				m.Cores[place] = hint
+			}
+		}
+	}
+	return m
+}
+
+// offerOf returns the offer for a seat. A core's former machine may still answer beside its new one.
+// So a draft comes first, then an empty log, and among equals the one at the seat's address.
+func offerOf(offers []Offer, place Core, seat Hint) (best Offer, found bool) {
+	merit := func(o Offer) (points int) {
+		for _, good := range []bool{o.Founder != 0, o.Charter.Stage == Blank, o.At == seat.Address} {
+			points *= 2
+			if good {
+				points++
+			}
+		}
+		return points
+	}
+	for _, o := range offers {
+		if o.Place == place && o.Name == seat.Name && (!found || merit(o) > merit(best)) {
+			best, found = o, true
+		}
+	}
+	return best, found
+}
+
+func (m meeting) votes(o Offer) bool { return m.voters&(1<<o.Place) != 0 }
+
+func (m meeting) names(keep func(Offer) bool) (names []string) {
+	for _, o := range m.cores {
+		if keep(o) {
+			names = append(names, o.Name)
+		}
+	}
+	return names
+}
+
+func (m meeting) majority() int { return len(m.names(m.votes))/2 + 1 }
+
+// canFinish reports whether a majority has taken a charter or can still take it, and is where that says.
+func (m meeting) canFinish(c Charter) bool {
+	behind := m.names(func(o Offer) bool {
+		return m.votes(o) && (o.Charter == c || o.Charter.Takes(c, o.Place))
+	})
+	return c.Stage == Pledged && c.Manifest.Cores == m.manifest.Cores && len(behind) >= m.majority()
+}
+
+func (m meeting) checkMajority() error {
+	drafted := m.names(func(o Offer) bool { return m.votes(o) && o.Founder != 0 })
+	if len(drafted) >= m.majority() {
+		return nil
+	}
+	empty := strings.Join(m.names(func(o Offer) bool { return m.votes(o) && o.Founder == 0 }), ", ")
+	if learners := m.names(func(o Offer) bool { return !m.votes(o) && o.Founder != 0 }); len(learners) > 0 {
+		return fmt.Errorf("%d voters must be restored, and the backup has %s as a learner; empty the folders of %s, and restore it there too",
+			m.majority(), strings.Join(learners, ", "), empty)
+	}
+	return fmt.Errorf("only %s were formatted or restored, and %d cores must be; empty the folders of %s, and do the same there",
+		strings.Join(drafted, ", "), m.majority(), empty)
+}
+
+// draw returns the median of the cores' draws, so that no minority of wrong clocks sets an epoch's number.
+func (m meeting) draw() uint64 {
+	sorted := slices.SortedFunc(slices.Values(m.cores), func(a, b Offer) int { return cmp.Compare(a.Draw, b.Draw) })
+	return sorted[(len(sorted)-1)/2].Draw
 }

@@ -371,7 +371,7 @@ func (s *Sequencer) installEntries(block stream.Block, outcomes []Outcome) ([]Ou
 			return nil, fmt.Errorf("the entry that ends at byte %d is out of turn", len(block.Body)-r.Len())
 		}
 	}
-	if block.LastClient >= s.table.lastID+stream.RestoreClientGap {
+	if s.opensRestore(block.Header) {
 		s.table.restore(block.LastClient)
 	}
 	return outcomes, r.Err()

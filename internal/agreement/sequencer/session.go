@@ -195,3 +195,16 @@ func (s *Sequencer) Sessions(owner Holder) (all []Session) {
 	}
 	return all
 }
+
+// opensRestore reports whether a block is the first of a restored history. Up to format 6, a jump in the ids says so.
+func (s *Sequencer) opensRestore(h stream.Header) bool {
+	if h.Format >= stream.Format7 {
+		return h.Restores != s.last.Restores
+	}
+	return h.LastClient >= s.table.lastID+stream.RestoreClientGap
+}
+
+// LeastClientAfterRestore returns the lowest LastClient of a block that opens a restored history after the last one.
+func (s *Sequencer) LeastClientAfterRestore() stream.ClientID {
+	return s.last.LastClient + max(s.last.Format.RestoreClientGap(), stream.ClientID(len(s.table.sessions)))
+}

@@ -30,8 +30,6 @@ const (
 // Authority issues and revokes a cluster's credentials, and signs its histories. No node needs it.
 type Authority struct {
 	bundle
-	// first is zero for an authority from before format 5.
-	first record.Manifest
 }
 
 // NewAuthority founds a cluster whose cores have these names, in this order.
@@ -56,7 +54,7 @@ func NewAuthority(name string, cores []string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a, a.signFirstManifest()
+	return a, nil
 }
 
 // LoadAuthority reads a file that holds what Marshal returned.
@@ -83,16 +81,15 @@ func parseAuthority(file []byte) (*Authority, error) {
 	if len(b.certs) != 1 {
 		return nil, errors.New("these are a holder's credentials, not the authority's file")
 	}
-	return &Authority{bundle: b, first: b.HighestManifest(file)}, nil
+	return &Authority{bundle: b}, nil
 }
 
 // Certificate returns the authority's public certificate, in PEM.
 func (a *Authority) Certificate() []byte { return appendPEM(nil, certificateBlock, a.root.Raw) }
 
-// Marshal returns the authority with its key and its first manifest, in PEM.
+// Marshal returns the authority with its key, in PEM.
 func (a *Authority) Marshal() ([]byte, error) {
-	file, err := appendKey(a.Certificate(), a.key)
-	return append(file, ManifestPEM(a.first)...), err
+	return appendKey(a.Certificate(), a.key)
 }
 
 // Request describes credentials to issue.
@@ -166,9 +163,6 @@ func (a *Authority) Issue(r Request) ([]byte, error) {
 	file, err := certify(template, r.Key, a)
 	if err != nil {
 		return nil, err
-	}
-	if r.Role == Core && r.Seat.Ticket == 0 {
-		file = append(file, ManifestPEM(a.first)...)
 	}
 	return append(file, a.Certificate()...), nil
 }

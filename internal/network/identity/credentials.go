@@ -31,7 +31,6 @@ type Credentials struct {
 	cluster
 	roots *x509.CertPool
 	path  string // empty if the credentials came from memory
-	first record.Manifest
 
 	mu      sync.Mutex // guards the fields below
 	file    []byte     // as last read; cert may be a renewal of its certificate
@@ -98,7 +97,7 @@ func parseHolder(file []byte) (*Credentials, error) {
 		return nil, errors.New("expected a holder's certificate and the authority's: the file is cut short, or is the authority's own file, which serves only issue and revoke")
 	}
 	c := &Credentials{
-		cluster: b.cluster, roots: x509.NewCertPool(), first: b.HighestManifest(file), file: file,
+		cluster: b.cluster, roots: x509.NewCertPool(), file: file,
 		cert:    &tls.Certificate{Certificate: [][]byte{b.certs[0].Raw}, PrivateKey: b.key, Leaf: b.certs[0]},
 		revoked: map[string]Revocation{}, signers: map[stream.SignerID]*signer{},
 		watches: map[*revocationWatch]struct{}{},

@@ -38,17 +38,6 @@ func (a *Authority) SignManifest(m record.Manifest) (_ record.Manifest, err erro
 	return m, err
 }
 
-// signFirstManifest lets formatted cores found the cluster's first history.
-func (a *Authority) signFirstManifest() (err error) {
-	formatted := record.OriginOf(stream.Epoch{FirstIndex: 1}, stream.Header{})
-	a.first, err = a.SignManifest(record.Manifest{Rank: record.FirstRank, Origin: formatted})
-	return err
-}
-
-// FirstManifest returns the manifest that a founder's credentials carry. It is zero
-// for other holders, and under an authority from before format 5.
-func (c *Credentials) FirstManifest() record.Manifest { return c.first }
-
 // ManifestPEM returns a manifest as it is stored and sent, or nothing for the zero one.
 func ManifestPEM(m record.Manifest) []byte {
 	if m.Rank == 0 {

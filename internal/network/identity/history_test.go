@@ -91,13 +91,3 @@ func TestARevokedCoresWordOfAHistoryGivesWay(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyFoundersCarryTheFirstManifest(t *testing.T) {
-	ours := identitytest.New(t, 3)
-	if first := ours.Core(0).FirstManifest(); first.Rank != record.FirstRank || first != ours.Core(2).FirstManifest() {
-		t.Errorf("a founder has %+v", first)
-	}
-	if first := ours.Credentials(identity.Receiver, "depot").FirstManifest(); first.Rank != 0 {
-		t.Errorf("a receiver has %+v", first)
-	}
-}

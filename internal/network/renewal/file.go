@@ -78,25 +78,3 @@ func (k *Keeper) save() error {
 	k.saveErr = err
 	return err
 }
-
-// Leave adds certificates to the data folder of a node that does not run.
-func Leave(dataDir string, certificates []identity.Certificate) error {
-	path := filepath.Join(dataDir, File)
-	text, err := bounded.ReadFile(path, transport.MaxRenewalsBytes)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	had := map[string]bool{}
-	for _, der := range identity.CertificatesIn(text) {
-		had[string(der)] = true
-	}
-	for _, c := range certificates {
-		if !had[string(c.DER)] {
-			text = append(text, c.PEM()...)
-		}
-	}
-	if len(text) == 0 {
-		return nil
-	}
-	return vfs.WriteFile(path, text)
-}

@@ -81,6 +81,11 @@ func newSite(t *testing.T, coreLife time.Duration) *site {
 		s.must(store.Format(s.disks[name], "/data", id))
 	}
 	s.startCores(coreNames...)
+	operator := admin.Client{Network: s.net}
+	operator.Credentials, err = identity.Load(s.folder.CredentialsFile("operator"))
+	s.must(err)
+	_, err = operator.Found(s.ctx, s.folder, s.cores, time.Minute, nil)
+	s.must(err)
 	s.awaitReady(coreNames...)
 	return s
 }

@@ -9,17 +9,8 @@ import (
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-// Copy adds the revocations of one folder to those of another, from which no node runs. The
+// Add adds revocations in PEM to those of a folder, from which no node runs. The
 // log lacks those that were made without a majority, and all of a folder of format 2.
-func Copy(from, to string) error {
-	added, err := Read(from)
-	if err != nil {
-		return err
-	}
-	return Add(added, to)
-}
-
-// Add is Copy for revocations in PEM.
 func Add(added []byte, to string) error {
 	if len(added) == 0 {
 		return nil

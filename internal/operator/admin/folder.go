@@ -410,3 +410,13 @@ func (f *Folder) LastRole(name string) identity.Role {
 	noted, _ := f.issues() // Issue reports it
 	return noted[identity.FoldName(name)].Role
 }
+
+// FolderOf returns the authority's folder if a credentials file lies where that has put it, or else "".
+func FolderOf(credentialsFile string) string {
+	f := Folder{dir: filepath.Dir(filepath.Dir(credentialsFile))}
+	_, err := os.Stat(filepath.Join(f.dir, authorityFile))
+	if err != nil || filepath.Dir(f.CredentialsFile("")) != filepath.Dir(credentialsFile) {
+		return ""
+	}
+	return f.dir
+}

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/fleet"
 )
 
 // ExpectIssued has the roster expect each receiver that has valid credentials in a folder, unless it was retired.
@@ -60,15 +59,6 @@ func (c Client) expectUnlisted(ctx context.Context, core string, receivers []str
 	unlisted := slices.DeleteFunc(slices.Clone(receivers), func(name string) bool { return listed[identity.FoldName(name)] })
 	request := &v1.ChangeRosterRequest{Expect: unlisted, Issued: true}
 	return unlisted, c.ChangeRoster(ctx, []string{core}, request)[0].Err
-}
-
-// LeaveIssued is ExpectIssued for a core that has yet to start in a data folder.
-func (f *Folder) LeaveIssued(dataDir string) error {
-	issued, err := f.receivers()
-	if err != nil {
-		return err
-	}
-	return fleet.LeaveRoster(dataDir, issued)
 }
 
 // receivers returns the names of those whose credentials are neither revoked nor expired.

@@ -1,6 +1,6 @@
 package admin
 
-// The authority's record of restores: a record.Past, and then the SHA-256 of that.
+// The authority's record of the histories that it has begun.
 
 import (
 	"bytes"
@@ -10,52 +10,68 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/bounded"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
-const pastFile = "restores"
+const (
+	// pastFile has a record.Past, and then the SHA-256 of that.
+	pastFile = "restores"
+	// manifestFile has the last manifest that the authority has signed.
+	manifestFile = "manifest.pem"
+)
 
-// Amend returns a draft with what its backup cannot know of later restores, and counts it among those.
-func (f *Folder) Amend(draft record.Charter) (record.Charter, error) {
-	err := f.updatePast(func(past *record.Past) { draft = past.Amend(draft) })
-	return draft, err
+// nextCharter returns what record.Past.Next does. After a disaster the folder may be an old copy, and no
+// node may be there to tell a rank. So ranks also keep up with the seconds of the clock.
+func (f *Folder) nextCharter(offers []record.Offer) (record.Charter, error) {
+	past, err := f.past()
+	if err != nil {
+		return record.Charter{}, folderError{err}
+	}
+	last, err := bounded.ReadFile(filepath.Join(f.dir, manifestFile), bounded.Text)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return record.Charter{}, folderError{err}
+	}
+	return past.Next(offers, max(f.HighestManifest(last).Rank, uint64(max(time.Now().Unix(), 1))))
 }
 
-func (f *Folder) updatePast(update func(*record.Past)) error {
-	lock, err := f.lock()
+// folderError is one that no change among the cores would mend.
+type folderError struct{ error }
+
+// signCharter records a charter, and returns it with its signature. It needs the folder's lock.
+func (f *Folder) signCharter(c record.Charter) (record.Charter, error) {
+	past, err := f.past()
 	if err != nil {
-		return err
+		return c, err
 	}
-	defer func() { _ = lock.Close() }() // which the end of the process does too
+	c.Manifest, err = f.SignManifest(c.Manifest)
+	if err != nil {
+		return c, err
+	}
+	if err := vfs.WriteFile(filepath.Join(f.dir, manifestFile), identity.ManifestPEM(c.Manifest)); err != nil {
+		return c, err
+	}
+	return c, vfs.WriteFile(filepath.Join(f.dir, pastFile), withSum(past.With(c).Append(nil)))
+}
+
+func (f *Folder) past() (record.Past, error) {
 	path := filepath.Join(f.dir, pastFile)
-	past, err := readPast(path)
-	if err != nil {
-		return err
-	}
-	before := past.Append(nil)
-	update(&past)
-	if after := past.Append(nil); !bytes.Equal(after, before) {
-		return vfs.WriteFile(path, withSum(after))
-	}
-	return nil
-}
-
-func readPast(path string) (record.Past, error) {
 	data, err := bounded.ReadFile(path, bounded.Text)
 	if errors.Is(err, fs.ErrNotExist) {
-		return record.Past{}, nil
+		return nil, nil
 	} else if err != nil {
-		return record.Past{}, err
+		return nil, err
 	}
 	content := data[:max(len(data)-sha256.Size, 0)]
 	r := codec.NewReader(content)
 	past := record.ReadPast(r)
 	if r.Close() != nil || !bytes.Equal(data, withSum(content)) {
-		return record.Past{}, fmt.Errorf("%s is damaged. Put a copy back, or remove it: the restores since the backup are then not counted", path)
+		return nil, fmt.Errorf("%s is damaged. Put a copy back, or remove it: a new history then recalls none that came after its backup", path)
 	}
 	return past, nil
 }
@@ -63,4 +79,9 @@ func readPast(path string) (record.Past, error) {
 func withSum(content []byte) []byte {
 	sum := sha256.Sum256(content)
 	return slices.Concat(content, sum[:])
+}
+
+// FolderFor returns a folder for an authority that is kept elsewhere. It holds only the record of the histories.
+func FolderFor(authority *identity.Authority, dir string) *Folder {
+	return &Folder{Authority: authority, dir: dir}
 }

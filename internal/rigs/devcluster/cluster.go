@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -54,13 +55,14 @@ type Cluster struct {
 	// Processes are those that Start started, in the order of Nodes.
 	Processes []*process.Process
 
+	program string
 	release []func()
 }
 
 // Start creates or reopens the cluster in a folder, starts its nodes and writes
 // nodes.json. It does not wait for them to be ready.
 func Start(config Config) (_ *Cluster, err error) {
-	c := &Cluster{}
+	c := &Cluster{program: config.Program}
 	defer func() {
 		if err != nil {
 			c.Stop()
@@ -166,8 +168,8 @@ func checkCoresStay(before Nodes, addresses []string, removed map[string]bool) e
 	return nil
 }
 
-// Ready waits until every node is ready and every core knows a leader. It fails
-// if a node exits. If ctx ends first, the error says what was still missing.
+// Ready waits until every node is ready and every core knows a leader. It founds the history that formatted or
+// restored cores wait for. It fails if a node exits. If ctx ends first, the error says what was still missing.
 func (c *Cluster) Ready(ctx context.Context) error {
 	credentials, err := identity.Load(CredentialsFile(c.Dir, Operator))
 	if err != nil {
@@ -183,12 +185,24 @@ func (c *Cluster) Ready(ctx context.Context) error {
 					return err
 				}
 			}
+			if strings.Contains(missing, "tidewater found") {
+				missing += c.found(ctx)
+			}
 			if err := wake.After(ctx, 10*time.Millisecond); err != nil {
 				return fmt.Errorf("%s is not ready: %s: %w", n.Name, missing, err)
 			}
 		}
 	}
 	return nil
+}
+
+// found runs the cluster's own program, which may be of another release. It gives no consent, and returns what went wrong.
+func (c *Cluster) found(ctx context.Context) string {
+	out, err := exec.CommandContext(ctx, c.program, "found", "--dir", c.Dir, "--timeout", "3s").CombinedOutput()
+	if err == nil {
+		return ""
+	}
+	return "\n" + string(out)
 }
 
 func waitingFor(ctx context.Context, service tidewaterv1connect.StatusServiceClient) string {

@@ -25,12 +25,12 @@ func nodeName(role identity.Role, place int) string { return fmt.Sprintf("%s-%d"
 
 func dataDir(dir, name string) string { return filepath.Join(dir, "data", name) }
 
-// openAuthority returns the authority of the cluster in dir, which it founds if
+// openAuthority returns the authority of the cluster in dir, which it creates if
 // there is none. Only then does it format logs: a core of an existing cluster
 // whose folder is empty has lost its disk, and must recover from the others.
 func openAuthority(dir string, cores int, format stream.Format) (*admin.Folder, error) {
 	if !slices.ContainsFunc([]string{nodesFile(dir), filepath.Join(dir, "data")}, exists) {
-		return found(dir, cmp.Or(cores, defaultCores), cmp.Or(format, stream.Latest))
+		return create(dir, cmp.Or(cores, defaultCores), cmp.Or(format, stream.Latest))
 	}
 	authority, err := admin.OpenFolder(dir)
 	if err == nil && cores != 0 && cores != authority.Cores() {
@@ -44,7 +44,7 @@ func exists(path string) bool {
 	return err == nil
 }
 
-func found(dir string, cores int, format stream.Format) (*admin.Folder, error) {
+func create(dir string, cores int, format stream.Format) (*admin.Folder, error) {
 	if cores < 1 || cores > record.MaxCores || cores%2 == 0 {
 		return nil, fmt.Errorf("a cluster has 1, 3, 5 or 7 cores, not %d", cores)
 	}

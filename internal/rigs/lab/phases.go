@@ -31,6 +31,9 @@ func (r *run) awaitStart(ctx context.Context) error {
 			return fmt.Errorf("the start time was %v ago", began.Sub(start).Round(time.Millisecond))
 		}
 	}
+	if r.owns(0) && !r.Control {
+		go r.found(ctx, time.Until(start)+startWait)
+	}
 	for waiting := r.notReady(); waiting != nil; waiting = r.notReady() {
 		if errors.Is(waiting, errCrashed) || !agreed && time.Now().After(start) {
 			return fmt.Errorf("the fleet did not start: %w", waiting)

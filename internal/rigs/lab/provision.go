@@ -2,15 +2,18 @@ package lab
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/lab/check"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/rigs/lab/worker"
@@ -51,9 +54,25 @@ func (s *scratch) credentials(m scenario.Member) string { return filepath.Join(s
 
 func (s *scratch) table() string { return filepath.Join(s.memory, "links") }
 
-// NewAuthority founds the cluster of a scenario.
+// NewAuthority makes that of a scenario.
 func NewAuthority(s *scenario.Scenario) (*identity.Authority, error) {
 	return identity.NewAuthority("lab", coreNames(s))
+}
+
+// found begins the cluster's history once all cores run. If it fails, the start waits in vain, and says for what.
+func (r *run) found(ctx context.Context, patience time.Duration) {
+	file, err := r.Authority.Issue(identity.Request{Name: "founder", Role: identity.Operator})
+	client := admin.Client{Network: r.network.table.Network(0)}
+	if err == nil {
+		client.Credentials, err = identity.Parse(file)
+	}
+	if err == nil {
+		noRivals := func(_, _ []string) error { return errors.New("other cores run") }
+		_, err = client.Found(ctx, admin.FolderFor(r.Authority, r.scratch.disk), r.cores, patience, noRivals)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.say("the cluster was not founded: %v", err)
+	}
 }
 
 func coreNames(s *scenario.Scenario) []string {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -39,6 +40,8 @@ type cluster struct {
 	disks   []*faultfs.Memory
 	cores   []*core.Core
 	packing func(pack.Site) pack.Policy
+	// founding says that an operator founds a history as soon as the cores allow it.
+	founding bool
 	// committed is what the clients were told, by index.
 	committed map[uint64]string
 }
@@ -65,6 +68,7 @@ func newClusterOn(t testing.TB, size int, network func(core int) transport.Netwo
 	for i := range size {
 		c.start(i)
 	}
+	c.must(coretest.Found(c.authority, c.cores...))
 	t.Cleanup(func() {
 		var group sync.WaitGroup
 		for _, running := range c.cores {
@@ -100,6 +104,14 @@ func (c *cluster) start(i int) {
 	started, err := core.Start(c.ctx, config)
 	c.must(err)
 	c.cores[i] = started
+	c.tryFounding()
+}
+
+func (c *cluster) tryFounding() {
+	if c.founding {
+		started := slices.DeleteFunc(slices.Clone(c.cores), func(running *core.Core) bool { return running == nil })
+		c.founding = coretest.Found(c.authority, started...) != nil
+	}
 }
 
 func (c *cluster) await(i int, what string, ok func(*v1.NodeStatus) bool) {
@@ -108,6 +120,7 @@ func (c *cluster) await(i int, what string, ok func(*v1.NodeStatus) bool) {
 		if c.ctx.Err() != nil {
 			c.t.Fatalf("core %d: waited in vain until %s: %v", i, what, c.cores[i].Status())
 		}
+		c.tryFounding()
 		time.Sleep(5 * time.Millisecond)
 	}
 }

@@ -249,9 +249,6 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		State: state, Sequencer: seq, Holes: log.Holes, Doubts: log.Doubts, Policy: c.config.Policy,
 		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
-	if err := c.takeFirstManifest(disk); err != nil {
-		return false, errors.Join(err, log.Close())
-	}
 	c.seats.Store(c.currentSeats())
 	return state.Voter.Whole, nil
 }

@@ -21,8 +21,8 @@ var (
 // has undone. A log that the core has started with may be such a one, until the others have confirmed it.
 func (c *Core) whyWithhold() error {
 	c.standing.unconfirmed = c.standing.unconfirmed && !c.machine.Confirmed()
-	switch stage := c.machine.Founding().Stage; {
-	case stage == record.Drafted || stage == record.Pledged:
+	switch {
+	case c.machine.Charter().Waits():
 		return errUnfounded
 	case c.machine.Ended():
 		return errEnded
@@ -43,20 +43,15 @@ func (c *Core) whyUnfounded(v *paxos.View) string {
 	case f.Stage == record.Blank:
 		return fmt.Sprintf("recovery: only %d cores have whole logs, and %d must share an epoch; bring back the cores' disks, restore a backup, "+
 			"or, for a new cluster, empty the folders and run 'tidewater format'", (v.Others() & v.Counted() &^ f.Blank).Len(), v.Majority())
-	case f.Unsigned:
-		return "founding: this log was formatted or restored, and waits for the authority's signature. To begin a new history " +
-			"with it, run 'tidewater found' on the admin machine. If the cluster runs, empty this core's data folder instead"
+	case f.Stage == record.Drafted:
+		return "founding: this log was formatted or restored, and does nothing by itself. To begin a new history, start every core, " +
+			"and run 'tidewater found' on the admin machine. If the cluster runs, empty this core's data folder instead"
 	case f.Silent != 0:
-		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when all cores have met; start or reconnect %s. "+
-			"If the cluster runs, empty this core's data folder instead", c.list(f.Silent))
-	case (v.All &^ f.Blank).Len() < v.Majority():
-		return fmt.Sprintf("founding: only %s were formatted or restored, and %d cores must be; empty the folders of %s, and do the same there",
-			c.list(v.All&^f.Blank), v.Majority(), c.list(f.Blank))
-	case (v.Counted() &^ f.Blank).Len() < v.Majority():
-		return fmt.Sprintf("founding: %d voters must be restored, and the backup has %s as a learner; empty the folders of %s, and restore it there too",
-			v.Majority(), c.list(v.Learners&^f.Blank), c.list(v.Counted()&f.Blank))
+		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when %d cores have met; start or reconnect %s",
+			v.Majority(), c.list(f.Silent))
 	default:
-		return "founding: the cores are agreeing on a new epoch"
+		return "founding: this log was formatted or restored, and too few cores have the authority's signature. " +
+			"If 'tidewater found' was interrupted, run it again"
 	}
 }
 

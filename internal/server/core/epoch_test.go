@@ -26,17 +26,17 @@ func (c *cluster) stop(cores ...int) {
 	}
 }
 
-// restore gives cores that are down the log of a backup, and starts them.
+// restore gives cores that are down the log of a backup, and starts them. They are founded once all cores have turned up.
 func (c *cluster) restore(backup faultfs.Snapshot, cores ...int) {
 	c.t.Helper()
 	for _, i := range cores {
 		c.draftFrom(backup, i)
-		c.sign(i)
+		c.founding = true
 		c.start(i)
 	}
 }
 
-// draftFrom gives a core that is down the log of a backup, with no manifest.
+// draftFrom gives a core that is down the log of a backup.
 func (c *cluster) draftFrom(backup faultfs.Snapshot, i int) {
 	c.t.Helper()
 	disk, id := c.disks[i], store.Identity{Cluster: c.authority.Cluster(), Core: record.Core(i), Cores: c.authority.Cores()}
@@ -46,11 +46,6 @@ func (c *cluster) draftFrom(backup faultfs.Snapshot, i int) {
 	c.must(err)
 }
 
-// sign gives such a log a manifest.
-func (c *cluster) sign(i int) {
-	c.t.Helper()
-	c.must(store.Authorize(c.disks[i], dataDir, c.authority))
-}
 
 // backUp returns the first core's folder, once that holds all that was committed.
 func (c *cluster) backUp() faultfs.Snapshot {

@@ -87,14 +87,14 @@ func (g grown) startFounder(fill func(*faultfs.Memory, store.Identity) error) {
 	var err error
 	g.cores[0], err = core.Start(g.ctx, config)
 	g.must(err)
+	g.tryFounding()
 }
 
 func (g grown) restored(disk *faultfs.Memory, id store.Identity) error {
 	disk.Replace("/backup", g.backup)
-	if _, err := restoretest.Restore(disk, "/backup", dataDir, id); err != nil {
-		return err
-	}
-	return store.Authorize(disk, dataDir, g.authority)
+	_, err := restoretest.Restore(disk, "/backup", dataDir, id)
+	g.founding = true
+	return err
 }
 
 func emptied(*faultfs.Memory, store.Identity) error { return nil }

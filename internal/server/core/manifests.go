@@ -1,6 +1,6 @@
 package core
 
-// The core's part in signed histories. paxos/history.go has the rules.
+// The core's part in signed histories. paxos/founding.go and paxos/history.go have the rules.
 
 import (
 	"cmp"
@@ -15,8 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/rpc"
-	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // historyService serves HistoryService.
@@ -30,18 +29,6 @@ func (c *Core) mountHistory() {
 	c.node.OnRevocation(func() { c.tellHistory(c.log.Charter()) }) // That of the last signer voids its word.
 	c.hearHistory()
 	c.tellHistory(c.log.Charter())
-}
-
-// takeFirstManifest lets a format be founded without a call of the authority, unless that was known to have signed a later history.
-func (c *Core) takeFirstManifest(disk vfs.FS) error {
-	if c.log.Charter().Stage != record.Drafted {
-		return nil
-	}
-	withheld, err := store.FirstManifestWithheld(disk, c.config.DataDir)
-	if err == nil && !withheld {
-		c.machine.Authorize(c.config.Node.Credentials.FirstManifest())
-	}
-	return err
 }
 
 // hearHistory runs on the goroutine of the connection that brought the news, so it comes before all that follows there.
@@ -66,35 +53,43 @@ func (c *Core) tellHistory(charter record.Charter) {
 	}
 }
 
-func (c historyService) GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
-	waitingFor := c.Status().GetWaitingFor()
+// Offer returns what the authority needs to begin a history with this core.
+func (c *Core) Offer() record.Offer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	answer := &v1.GetHistoryResponse{
-		Name: c.node.Name(), Address: c.node.Address(), History: identity.HistoryPEM(c.node.Credentials().History()),
-		Ended: c.machine.Ended(), WaitingFor: waitingFor, Charter: c.machine.Charter().AppendFounding(nil),
+	offer := c.machine.Offer(stream.TimeOf(c.config.Clock()))
+	offer.Name, offer.Address = c.node.Name(), c.node.Address()
+	for place, seat := range c.currentSeats().Seats {
+		offer.Cores[place].Address = cmp.Or(offer.Cores[place].Address, seat.Address)
 	}
-	if c.machine.Founding().Stage == record.Drafted {
-		wanted := c.machine.WantedManifest()
-		for place, seat := range c.currentSeats().Seats {
-			wanted.Cores[place].Address = cmp.Or(wanted.Cores[place].Address, seat.Address)
-		}
-		answer.WantedManifest = wanted.Append(nil)
+	return offer
+}
+
+// Pledge takes a charter that the authority has signed. It ignores one that does not name this log.
+func (c *Core) Pledge(charter record.Charter) error {
+	signed := c.node.Credentials().HighestManifest(identity.ManifestPEM(charter.Manifest))
+	if signed.Rank == 0 || signed.Origin != charter.Origin() || charter.Stage != record.Pledged {
+		return errors.New("this cluster's authority has not signed that charter")
 	}
-	return connect.NewResponse(answer), nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machine.Pledge(charter)
+	return nil
+}
+
+func (c historyService) GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
+	waitingFor, offer := c.Status().GetWaitingFor(), c.Offer()
+	return connect.NewResponse(&v1.GetHistoryResponse{
+		Name: offer.Name, History: identity.HistoryPEM(c.node.Credentials().History()), Ended: offer.Charter.Ended,
+		WaitingFor: waitingFor, Charter: offer.Charter.AppendFounding(nil), Offer: offer.Append(nil),
+	}), nil
 }
 
 func (c historyService) AuthorizeHistory(_ context.Context, r *connect.Request[v1.AuthorizeHistoryRequest]) (*connect.Response[v1.AuthorizeHistoryResponse], error) {
-	manifest := c.node.Credentials().HighestManifest(r.Msg.GetManifest())
-	if manifest.Rank == 0 {
-		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("that is no manifest of this cluster's authority"))
+	charter := record.ReadFounding(codec.NewReader(r.Msg.GetCharter())) // The manifest fits none that is malformed.
+	charter.Manifest = c.node.Credentials().HighestManifest(r.Msg.GetManifest())
+	if err := c.Pledge(charter); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	draft := c.machine.Charter()
-	if amended := r.Msg.GetCharter(); len(amended) > 0 {
-		draft = record.ReadFounding(codec.NewReader(amended)) // The manifest fits none that is malformed.
-	}
-	c.machine.AuthorizeAs(manifest, draft)
 	return connect.NewResponse(&v1.AuthorizeHistoryResponse{}), nil
 }

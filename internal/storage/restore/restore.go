@@ -17,8 +17,8 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Restore drafts a core's log, in a folder that holds none. Cores that were given
-// equal sources and limits found a new epoch when they have all met.
+// Restore drafts a core's log, in a folder that holds none. The authority founds a new epoch
+// with cores that were given equal sources and limits.
 type Restore struct {
 	From []*Source
 	// Cluster is the one that the sources must be of. It need not be that of ID.
@@ -76,8 +76,8 @@ func (j *job) run(ctx context.Context) (_ store.Report, err error) {
 			return store.Report{}, err
 		}
 	}
-	epoch := j.parts[0].Report.Charter.Epoch.Restored(j.shared().NextIndex)
-	report, err := j.draft.End(j.last, epoch, j.legacy())
+	parent := j.parts[0].Report.Charter
+	report, err := j.draft.End(j.last, parent.Epoch.Restored(j.shared().NextIndex), parent.ClientLead(), j.legacy())
 	if err != nil {
 		return store.Report{}, err
 	}
@@ -236,11 +236,6 @@ func (j *job) copySnapshot(ctx context.Context, s stream.Snapshot) error {
 // describe adds to the new log's report what only the sources know.
 func (j *job) describe(ctx context.Context, r *store.Report) {
 	from := j.parts[0].Report
-	for _, p := range slices.Backward(j.parts) {
-		if len(p.Founders) > 0 && j.Cluster == j.ID.Cluster {
-			r.Founders = p.Founders
-		}
-	}
 	r.BadSnapshot = j.explainReplaced(ctx, r.BadSnapshot)
 	r.Expired = j.checkExpired(r.Oldest.FirstIndex)
 	r.Holes, r.Damaged, r.DamagedBlocks = j.lost.Holes, j.lost.Damaged, j.lost.DamagedBlocks

@@ -18,6 +18,10 @@ import (
 
 var errOwnDisk = fmt.Errorf("the new log is %w by the disk that it was written to; use another", ErrDamaged)
 
+// ErrOtherRelease is for a log that another release has drafted.
+var ErrOtherRelease = errors.New("another release has formatted or restored this folder, and no history has begun in it; " +
+	"empty it, and do that again with this release")
+
 // Draft is a log that a restore is writing.
 type Draft struct {
 	log *Log
@@ -152,7 +156,8 @@ func (d *Draft) AddSnapshot(s stream.Snapshot, content io.Reader) error {
 }
 
 // End has the log end with a block, and go on in an epoch that has no number yet. It then reads all back from the disk.
-func (d *Draft) End(last stream.Header, epoch stream.Epoch, legacy facts.Snapshot) (Report, error) {
+// lead is the ClientLead of the history that it goes on from.
+func (d *Draft) End(last stream.Header, epoch stream.Epoch, lead stream.ClientID, legacy facts.Snapshot) (Report, error) {
 	l := d.log
 	if err := d.rollAfter(last); err != nil {
 		return Report{}, err
@@ -162,7 +167,7 @@ func (d *Draft) End(last stream.Header, epoch stream.Epoch, legacy facts.Snapsho
 	opener.LastSlot, opener.Time, opener.Branch = last.LastSlot+1, last.Time, last.Branch
 	opener.Lease, opener.Format, opener.Restores = last.Lease, max(last.Format, stream.Format5), last.Restores+1
 	l.meta = l.meta.holding(last.Format)
-	opener.LastClient = last.LastClient + stream.RestoreClientGap
+	opener.LastClient = stream.ClientID(epoch.Parent) + lead + last.Format.RestoreClientGap()
 	l.meta.charter.Epoch, l.meta.charter.Opener, l.legacy = epoch, opener, legacy
 
 	written := newLog(l.fs, l.dir)
@@ -206,4 +211,12 @@ func (l *Log) shortDraft() error {
 		return nil
 	}
 	return fmt.Errorf("the log was restored up to block %d, and ends at %d", charter.Opener.Number-1, l.last.Number)
+}
+
+// checkDraftedHere refuses a draft of another release, which may have made another log of the same sources.
+func (m meta) checkDraftedHere() error {
+	if m.charter.Stage == record.Drafted && m.draftedBy != stream.Latest {
+		return ErrOtherRelease
+	}
+	return nil
 }

@@ -40,7 +40,8 @@ type meta struct {
 	backup        bool    // It is a copy, from which no core may run.
 	content       content // Of a backup, from version 3 on.
 	charter       record.Charter
-	firstSegment  uint64 // Any segment below it is left over.
+	draftedBy     stream.Format // The latest format of the release that has made a draft, from 7 on.
+	firstSegment  uint64        // Any segment below it is left over.
 	first, oldest stream.Header
 	// formerBase is the checkpoint that the file had in formats 1 to 4.
 	formerBase record.Rebase
@@ -78,7 +79,7 @@ func (m meta) trimmed() record.Hole { return record.HoleBetween(stream.Header{},
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
 	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
-	m.charter.Founders[id.Core] = m.logID
+	m.charter.Founders[id.Core], m.draftedBy = m.logID, stream.Latest
 	return m
 }
 
@@ -100,7 +101,8 @@ func (m meta) encode() []byte {
 	if m.backup {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
-	return sealedHalf(m.charter.AppendSigned(append(b, 0))) // See readRivals for the zero.
+	b = m.charter.AppendSigned(append(b, 0)) // See readRivals for the zero.
+	return sealedHalf(codec.AppendUint(b, m.draftedBy))
 }
 
 // sealedHalf is sealed for half of a file, which shares no sector with the other.
@@ -146,6 +148,9 @@ func decodeMeta(file []byte) (meta, error) {
 		ousted := m.version >= 3 && r.Len() > 0 && readRivals(r)
 		if m.version >= 3 && r.Len() > 0 {
 			m.charter.ReadSigned(r)
+		}
+		if m.version >= 5 && r.Len() > 0 {
+			m.draftedBy = stream.FormatOf(r.Uint())
 		}
 		m.charter.Ended = m.charter.Ended || ousted
 		if r.Err() == nil && m.first.Number > 0 {

@@ -15,7 +15,7 @@ import (
 const maxReportedBlocks = 20
 
 // Format drafts an empty log, in a folder that holds none. It is for the cores of
-// a new cluster, which found its epoch when they have all met.
+// a new cluster, with which the authority then founds its epoch.
 func Format(fs vfs.FS, dir string, id Identity) error { return FormatAfter(fs, dir, id, 0) }
 
 // FormatAfter is Format for a cluster that may have had the epoch parent, with
@@ -69,8 +69,6 @@ type Report struct {
 	Stranded []facts.Snapshot
 	// Expired says which commands a restored log lacks at its start.
 	Expired error
-	// Founders has the addresses that a restore has found in its sources, as in FoundersFile.
-	Founders []string
 	// TrimPoint is the cluster's, if its logs began apart, and else 0. It may lie on either side of Oldest.
 	TrimPoint uint64
 	// Leftover says that the log has commands from before that, which nobody has given up.

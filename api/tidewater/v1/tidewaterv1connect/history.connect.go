@@ -45,7 +45,7 @@ const (
 type HistoryServiceClient interface {
 	// GetHistory says which history this core holds, or waits to found.
 	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
-	// AuthorizeHistory hands a core the manifest under which it may found its log. It is safe to repeat.
+	// AuthorizeHistory hands a core the charter with which it founds its log. It is safe to repeat.
 	//
 	//	INVALID_ARGUMENT  the cluster's authority has not signed it
 	AuthorizeHistory(context.Context, *connect.Request[v1.AuthorizeHistoryRequest]) (*connect.Response[v1.AuthorizeHistoryResponse], error)
@@ -98,7 +98,7 @@ func (c *historyServiceClient) AuthorizeHistory(ctx context.Context, req *connec
 type HistoryServiceHandler interface {
 	// GetHistory says which history this core holds, or waits to found.
 	GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error)
-	// AuthorizeHistory hands a core the manifest under which it may found its log. It is safe to repeat.
+	// AuthorizeHistory hands a core the charter with which it founds its log. It is safe to repeat.
 	//
 	//	INVALID_ARGUMENT  the cluster's authority has not signed it
 	AuthorizeHistory(context.Context, *connect.Request[v1.AuthorizeHistoryRequest]) (*connect.Response[v1.AuthorizeHistoryResponse], error)

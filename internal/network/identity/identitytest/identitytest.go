@@ -4,7 +4,6 @@ package identitytest
 import (
 	"fmt"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/record"
@@ -17,8 +16,7 @@ type Cluster struct {
 	*identity.Authority
 	t    testing.TB
 	past record.Past
-	// signed counts the calls of SignNext.
-	signed atomic.Uint64
+	rank uint64
 }
 
 // New returns a cluster whose cores are named core-1, core-2 and so on.
@@ -63,15 +61,15 @@ func (c *Cluster) File(role identity.Role, name string) string {
 	return must(c.t, path, vfs.WriteFile(path, c.PEM(role, name)))
 }
 
-// SignNext signs a manifest with a higher rank than all before.
-func (c *Cluster) SignNext(m record.Manifest) (record.Manifest, error) {
-	m.Rank = record.FirstRank + c.signed.Add(1)
-	return c.SignManifest(m)
-}
-
-// Amend returns a draft as it is to be signed. Only one goroutine at a time may call it.
-func (c *Cluster) Amend(draft record.Charter) (record.Charter, error) {
-	return c.past.Amend(draft), nil
+// Charter returns the signed charter for some cores, as "tidewater found" would. Only one goroutine at a time may call it.
+func (c *Cluster) Charter(offers ...record.Offer) (record.Charter, error) {
+	next, err := c.past.Next(offers, c.rank)
+	if err != nil || next.Manifest.Signature != "" {
+		return next, err
+	}
+	c.past, c.rank = c.past.With(next), next.Manifest.Rank
+	next.Manifest, err = c.SignManifest(next.Manifest)
+	return next, err
 }
 
 func must[T any](t testing.TB, v T, err error) T {

@@ -144,8 +144,8 @@ func (c *core) start() {
 	})
 	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
 	p.noteCharter(log.Charter())
-	if w.formatted {
-		p.node.Authorize(record.Manifest{Rank: record.FirstRank, Origin: p.node.WantedManifest().Origin})
+	if w.formatted && log.Charter().Waits() {
+		w.found()
 	}
 	p.startSteward(seq)
 	p.node.SetFleet(w.shape.fleet)

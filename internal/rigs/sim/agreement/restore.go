@@ -58,16 +58,6 @@ func (p *process) noteCharter(charter record.Charter) {
 	}
 }
 
-// authorize gives a draft a manifest of some rank.
-func (p *process) authorize(rank uint64) {
-	manifest := p.node.WantedManifest()
-	manifest.Rank = rank
-	for _, hint := range manifest.Cores {
-		manifest.ID += hint.Since // Cores that know of other spares want other manifests, and those never share an id.
-	}
-	p.node.Authorize(manifest)
-}
-
 // restoreFrom gives the disk a log that is restored from a backup.
 func (d *disk) restoreFrom(backup faultfs.Snapshot) {
 	d.fs.SetHook(nil)
@@ -106,7 +96,7 @@ func (w *world) restore() {
 		c.gone = true
 	}
 	next := w.secondHistory()
-	next.until = w.drawUntil()
+	next.until, next.operator.rank = w.drawUntil(), w.operator.rank
 	next.seatRestored(w)
 	next.clients = append(next.clients, newClient(next)) // before the faults, so that it opens no session of the first history
 	next.faulty, next.shape.faultsFor = true, w.between(200*time.Millisecond, 3*time.Second)
@@ -182,26 +172,13 @@ func (w *world) listIn(backup faultfs.Snapshot) facts.Cores {
 	return seq.Docket().State.Cores.InForce(w.founders())
 }
 
-// signFrom has an operator hand one core after another a manifest, and at times a higher one. Before that, nothing may be founded.
+// signFrom has the operator found the restore from some time on. Before that, nothing may be founded.
 func (w *world) signFrom(at time.Duration) {
-	rank := uint64(record.FirstRank + 1)
-	var sign func()
-	sign = func() {
-		if w.faulty && w.chance(0.2) {
-			rank++
-		}
-		if p, signed := pick(w.rng, w.cores...).process, rank; p != nil {
-			p.do(func() { p.authorize(signed) })
-		}
-		if len(w.check.blocks) == 0 {
-			w.After(w.upTo(4*w.shape.beat), sign)
-		}
-	}
 	w.At(at, func() {
 		if len(w.check.blocks) > 0 {
 			w.fail(OneHistory, "a history has begun that the authority has not signed")
 		}
-		sign()
+		w.found()
 	})
 }
 
@@ -281,7 +258,7 @@ func (w *world) maySpare(c *core) bool {
 	return c.gone
 }
 
-// abandonRestore has a core restored alone, under a higher manifest than the cluster's. That must stop nobody.
+// abandonRestore has a core restored alone. That must stop nobody.
 func (w *world) abandonRestore(c *core, backup faultfs.Snapshot) {
 	w.tracef("core %d is restored alone", c.id)
 	c.disk.cutPower()
@@ -289,7 +266,6 @@ func (w *world) abandonRestore(c *core, backup faultfs.Snapshot) {
 	c.gone = false
 	c.start()
 	c.gone = true
-	c.process.authorize(1 << 32)
 }
 
 // bringBackOldSide starts the machines that the restore has left out, and those whose successors are stopped. Each one

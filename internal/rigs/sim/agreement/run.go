@@ -146,11 +146,12 @@ type world struct {
 	copiedSpares record.Spares
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
-	// backup is nil, or one good disk's folder. formatted says that the cores have the first manifest.
+	// backup is nil, or one good disk's folder. formatted says that an operator founds whatever waits.
 	backup faultfs.Snapshot
 	// until is where the restore ends that begins this history.
 	until     restore.Until
 	formatted bool
+	operator  operator
 	// faulty is true in the first part. Clients send new commands while loaded.
 	faulty, loaded bool
 	// troubledAt is when a core last stopped or changed its standing, or the list changed.

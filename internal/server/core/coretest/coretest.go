@@ -2,10 +2,12 @@
 package coretest
 
 import (
+	"errors"
 	"sync"
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
@@ -49,8 +51,25 @@ func start(t testing.TB, authority *identitytest.Cluster, network transport.Netw
 	c.Server, err = core.Start(t.Context(), config)
 	c.must(err)
 	t.Cleanup(func() { c.must(c.Server.Close()) })
+	c.must(Found(authority, c.Server))
 	c.Addresses = []string{c.Server.Status().GetAddress()}
 	return c
+}
+
+// Found begins a history with cores that run in this process, as "tidewater found" does over the network.
+func Found(authority *identitytest.Cluster, cores ...*core.Core) error {
+	var offers []record.Offer
+	for _, c := range cores {
+		offers = append(offers, c.Offer())
+	}
+	charter, err := authority.Charter(offers...)
+	if err != nil {
+		return err
+	}
+	for _, c := range cores {
+		err = errors.Join(err, c.Pledge(charter))
+	}
+	return err
 }
 
 func (c *Cluster) must(err error) {
