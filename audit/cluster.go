@@ -114,17 +114,13 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 	for _, name := range c.nodes() {
 		c.members[name] = new(member)
 	}
-	reserved, release, err := loopback.Reserve(1+len(c.cores), 0)
+	reserved, release, err := loopback.Reserve(1, 0)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, release)
 	c.embeddedAt = reserved[0]
-	advertised := map[link]string{}
-	for i, core := range c.cores {
-		advertised[link{embedded, core}] = reserved[1+i]
-	}
-	c.board, err = newSwitchboard(ctx, slices.Concat(c.peers(), sites, []string{outside}), c.peers(), advertised, c.note)
+	c.board, err = newSwitchboard(ctx, slices.Concat(c.peers(), sites, []string{outside}), c.peers(), c.note)
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,7 @@ func (c *drillCommand) drill(ctx context.Context, dir string) error {
 	}
 	defer cluster.close(cancel)
 	cluster.start(cluster.nodes()...)
+	cluster.found(ctx, cluster.firstProgram())
 	w, err := newWorkload(ctx, loadFlags{Seed: c.Seed}, cluster.target())
 	if err != nil {
 		return fmt.Errorf("%w %v", err, cluster.troubles)

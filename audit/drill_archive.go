@@ -212,6 +212,7 @@ func (d *archiveDrill) restore(r restoring) {
 	d.exported = d.exported[:min(last, uint64(len(d.exported)))]
 	maps.DeleteFunc(d.acknowledged, func(index uint64, _ []byte) bool { return index > last })
 	d.start(d.cores...)
+	d.found(w.ctx, d.program)
 	w.learnEpoch()
 	if index := w.submitOne(); index != last+1 {
 		w.trouble("the log was restored up to %d, and goes on at %d", last, index)

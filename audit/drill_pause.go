@@ -37,6 +37,9 @@ func (n *nemesis) pauseUnderLeases(rounds int) {
 		n.stop(syscall.SIGKILL, n.nodes()...)
 		n.each(n.cores, []func(string) error{n.restoreOne, n.putBack}[round%2])
 		n.start(n.nodes()...)
+		if round%2 == 0 {
+			n.found(w.ctx, n.program)
+		}
 		n.allVote()
 	}
 	log.Printf("%d spells of work", len(w.record.Spells))

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,10 +26,6 @@ type switchboard struct {
 	// proxies is fixed once the switchboard is made.
 	proxies map[link]string
 
-	refusing sync.Mutex // guards the next two
-	refusals int
-	reserved map[link]net.Listener
-
 	mu       sync.Mutex // guards the rest
 	changed  *sync.Cond
 	listens  map[string]string // where each running node listens
@@ -51,30 +46,27 @@ type line struct {
 	freeAt         time.Time
 }
 
-// newSwitchboard runs until ctx ends. It calls failed if a proxy stops before that. Some proxies have reserved
-// addresses, which nothing else can take while they refuse.
-func newSwitchboard(ctx context.Context, parties, nodes []string, reserved map[link]string, failed func(error)) (*switchboard, error) {
+// newSwitchboard runs until ctx ends. It calls failed if a proxy stops before that.
+func newSwitchboard(ctx context.Context, parties, nodes []string, failed func(error)) (*switchboard, error) {
 	s := &switchboard{
-		ctx: ctx, failed: failed, proxies: map[link]string{}, reserved: map[link]net.Listener{}, listens: map[string]string{},
+		ctx: ctx, failed: failed, proxies: map[link]string{}, listens: map[string]string{},
 		cuts: map[link]int{}, delays: map[link]time.Duration{}, hangUps: map[net.Conn]link{}, lines: map[link]*line{},
 		lengths: map[link]time.Duration{}, frozen: map[net.Conn]bool{},
 	}
 	s.changed = sync.NewCond(&s.mu)
 	context.AfterFunc(ctx, func() { s.update(func() { s.shutDown = true }) })
 	for _, l := range between(parties, nodes) {
-		listener, err := s.listen(l, cmp.Or(reserved[l], "127.0.0.1:0"))
+		listener, err := s.listen(l)
 		if err != nil {
 			return nil, err
 		}
-		if s.proxies[l] = listener.Addr().String(); reserved[l] != "" {
-			s.reserved[l] = listener
-		}
+		s.proxies[l] = listener.Addr().String()
 	}
 	return s, nil
 }
 
-func (s *switchboard) listen(l link, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+func (s *switchboard) listen(l link) (net.Listener, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
@@ -97,37 +89,6 @@ func (s *switchboard) listen(l link, address string) (net.Listener, error) {
 func (s *switchboard) proxyFailed(l link, err error) {
 	if s.ctx.Err() == nil {
 		s.failed(fmt.Errorf("the check's own proxy from %q to %s failed: %w", l.from, l.to, err))
-	}
-}
-
-// refuse has the reserved addresses refuse connections, as those of stopped nodes do, until each caller has resumed.
-func (s *switchboard) refuse() (resume func()) {
-	s.refusing.Lock()
-	defer s.refusing.Unlock()
-	if s.refusals++; s.refusals == 1 {
-		for _, listener := range s.reserved {
-			_ = listener.Close()
-		}
-	}
-	return func() {
-		s.refusing.Lock()
-		defer s.refusing.Unlock()
-		if s.refusals--; s.refusals == 0 {
-			for l := range s.reserved {
-				s.listenAgain(l)
-			}
-		}
-	}
-}
-
-// listenAgain may have to wait for a child process, which holds the closed listener until it runs its program.
-func (s *switchboard) listenAgain(l link) {
-	var listener net.Listener
-	var err error
-	if await(s.ctx, patience, func() bool { listener, err = s.listen(l, s.proxies[l]); return err == nil }) {
-		s.reserved[l] = listener
-	} else {
-		s.proxyFailed(l, err)
 	}
 }
 

@@ -4,7 +4,7 @@ import "testing"
 
 func TestOnlyCoresThatReachEachOtherAreAMajority(t *testing.T) {
 	cores := numbered("core", 7)
-	s, err := newSwitchboard(t.Context(), nil, nil, nil, nil)
+	s, err := newSwitchboard(t.Context(), nil, nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

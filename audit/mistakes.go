@@ -55,7 +55,6 @@ func (n *nemesis) refill(cores []string, owed uint64) {
 	n.watchReturn(cores, owed)
 }
 
-
 func (n *nemesis) formatOne(core string) error {
 	err := n.emptyFolder(core)
 	n.operate("format", "--data-dir", n.path(core, "data"), "--credentials", n.credentials(core))

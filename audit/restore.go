@@ -14,9 +14,6 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/audit/history"
-	"tidewater.example/tidewater/internal/operator/admin"
-	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // restore takes the cluster of a finished workload back to its last backup, and starts

@@ -86,6 +86,7 @@ func (s *site) startAfresh() {
 		s.follow(core, "tidewater format"+withConfig)
 	}
 	s.start(nodes...)
+	s.follow(adminMachine, "tidewater found")
 	s.awaitHealth()
 }
 

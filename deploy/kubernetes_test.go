@@ -83,6 +83,7 @@ func TestKubernetesPodsStart(t *testing.T) {
 	s.check(err)
 	t.Cleanup(release)
 	s.runPods(core, machines, probes, "/log")
+	s.follow(adminMachine, "tidewater found")
 	for i, machine := range machines {
 		s.await(machine+" is ready", func() error {
 			s.check(s.processes[machine].Exited())

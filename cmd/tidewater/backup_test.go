@@ -50,7 +50,7 @@ func TestBackupOfACoreThatMissedARestoreFails(t *testing.T) {
 	s.kill(0)
 	old := t.TempDir()
 	equal(t, "the error of copying a disk", os.CopyFS(old, os.DirFS(s.Nodes[0].DataDir)), nil)
-	s.restore(0, 1, 2)
+	s.restoreAll()
 	s.submit("new")
 	s.positionAfter(3, "new")
 	fails(t, "this folder is of epoch", "", "backup", "--data-dir", old, "--to", t.TempDir(),
@@ -74,68 +74,6 @@ func TestRestoreAsksAboutAnArchiveThatLacksItsEnd(t *testing.T) {
 		"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
 }
 
-func TestRestoreSignsNothingUnaskedWhileMostCoresAreSilentOrServe(t *testing.T) {
-	s := newSite(t)
-	signsNothing := func() {
-		out := succeeds(t, "", "restore", "--from", s.backup, "--data-dir", t.TempDir(), "--authority", s.Dir, "--yes",
-			"--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))
-		if strings.Contains(out, "signed    by the authority") || !strings.Contains(out, foundNext) {
-			t.Errorf("most cores may go on, and restore says %s", out)
-		}
-	}
-	signsNothing()
-	s.kill(0)
-	for _, i := range []int{1, 2} {
-		s.pause(t, i)
-		defer s.kill(i)
-	}
-	signsNothing()
-}
-
-func TestNothingIsSignedUnaskedUnlessEveryCoreIsKnownToBeStopped(t *testing.T) {
-	s := newSite(t)
-	cores := s.Nodes.Addresses(identity.Core)
-	authority, config := t.TempDir(), filepath.Join(t.TempDir(), "tidewater.yaml") // Unlike that of "dev", it lists no nodes.
-	secrets := must(os.ReadFile(filepath.Join(s.Dir, "authority.pem")))(t)
-	equal(t, "the error of writing", os.WriteFile(filepath.Join(authority, "authority.pem"), secrets, 0o600), nil)
-	elsewhere := []string{vacantAddress(t), vacantAddress(t), vacantAddress(t)}
-	equal(t, "the error of writing", os.WriteFile(config, []byte("cores: "+strings.Join(elsewhere, ",")), 0o600), nil)
-	expect := func(signs bool, args ...string) {
-		t.Helper()
-		out := succeeds(t, "", append(args,
-			"--data-dir", t.TempDir(), "--authority", authority, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name))...)
-		if strings.Contains(out, "signed    by the authority") != signs || strings.Contains(out, foundNext) == signs {
-			t.Errorf("%v says %s", args, out)
-		}
-	}
-	archived := t.TempDir()
-	succeeds(t, "", "archive", "--dir", s.Dir, "--to", archived)
-	expect(false, "restore", "--from", s.backup)
-	expect(false, "restore", "--from", s.backup, "--cores", strings.Join(elsewhere, ","))
-	expect(false, "restore", "--from", archived)
-	expect(false, "restore", "--from", archived, "--config", config)
-	s.kill(0)
-	s.kill(1)
-	expect(false, "restore", "--from", archived, "--cores", strings.Join(cores[:2], ","))
-	expect(false, "restore", "--from", s.Nodes[0].DataDir) // Two cores may have been removed since.
-	s.kill(2)
-	expect(true, "restore", "--from", s.backup)
-	expect(true, "restore", "--from", s.Nodes[0].DataDir)
-	expect(true, "restore", "--from", archived, "--cores", strings.Join(cores, ","))
-	expect(true, "format")
-
-	for i, n := range s.Nodes[:3] {
-		own := filepath.Join(t.TempDir(), "core.pem")
-		equal(t, "the error of copying", os.WriteFile(own, must(os.ReadFile(devcluster.CredentialsFile(s.Dir, n.Name)))(t), 0o600), nil)
-		equal(t, "the error of emptying a folder", os.RemoveAll(n.DataDir), nil)
-		succeeds(t, "", "restore", "--from", s.backup, "--data-dir", n.DataDir, "--credentials", own)
-		s.launch(t, i)
-	}
-	succeeds(t, "", "found", "--authority", authority, "--credentials", devcluster.CredentialsFile(s.Dir, devcluster.Operator),
-		"--cores", strings.Join(cores, ","), "--timeout", testPatience.String())
-	expect(false, "restore", "--from", archived, "--cores", strings.Join(elsewhere, ",")) // Only the authority knows where they run.
-}
-
 func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {
 	s := newSite(t)
 	added := s.receiver.Address()
@@ -143,11 +81,6 @@ func TestNothingIsSignedUnaskedWhileAnAddedCoreIsNotAccountedFor(t *testing.T) {
 	succeeds(t, "", "cores", "add", "--dir", s.Dir, "core-4", added)
 	s.restore(0, 1, 2)
 	fails(t, "core-4", "", "found", "--dir", s.Dir, "--timeout", "10s")
-	for i := range 3 {
-		s.kill(i)
-	}
-	contains(t, "a restore that finds every core stopped", succeeds(t, "", "restore", "--from", s.backup, "--data-dir", t.TempDir(),
-		"--cores", added, "--credentials", devcluster.CredentialsFile(s.Dir, s.Nodes[0].Name)), "signed    by the authority")
 }
 
 func TestBackupOfARemovedCoreFails(t *testing.T) {

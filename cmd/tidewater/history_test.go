@@ -60,6 +60,12 @@ func (s *site) redo(cores []int, args ...string) {
 // restore passes the epoch that the first release's recipe does.
 func (s *site) restore(cores ...int) { s.redo(cores, "restore", "--from", s.backup, "--epoch", "2") }
 
+// restoreAll follows the recipe.
+func (s *site) restoreAll() {
+	s.restore(0, 1, 2)
+	s.found()
+}
+
 // first returns the first thing that a subscription yields.
 func first(ctx context.Context, t *testing.T, credentials, address string, at tidewater.Position) (tidewater.Command, error) {
 	subscriber := must(tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: credentials, Addresses: []string{address}}))(t)
@@ -96,10 +102,10 @@ func (s *site) expectUndone(at tidewater.Position, nodes devcluster.Nodes) {
 func TestTwoRestoresOfOneBackupAreTwoHistories(t *testing.T) {
 	s := newSite(t)
 	kept := s.positionAfter(2, "a2")
-	s.restore(0, 1, 2)
+	s.restoreAll()
 	s.submit("first 3")
 	undone := s.positionAfter(3, "first 3")
-	s.restore(0, 1, 2)
+	s.restoreAll()
 	s.submit("second 3", "second 4")
 	s.expectUndone(undone, s.Nodes[:3])
 	s.positionAfter(3, "second 3")
@@ -110,27 +116,16 @@ func TestTwoRestoresOfOneBackupAreTwoHistories(t *testing.T) {
 func TestLaterRestoresCountAndRecallThoseThatTheyUndo(t *testing.T) {
 	s := newSite(t)
 	var kept, undone []tidewater.Position
-	for round, signs := range []bool{false, true, false} {
-		for i := range 3 {
-			s.kill(i)
-		}
-		for i, n := range s.Nodes[:3] {
-			own := devcluster.CredentialsFile(s.Dir, n.Name)
-			if !signs { // as on a core's own machine
-				text := must(os.ReadFile(own))(t)
-				own = filepath.Join(t.TempDir(), "core.pem")
-				equal(t, "the error of copying", os.WriteFile(own, text, 0o600), nil)
-			}
-			equal(t, "the error of emptying a folder", os.RemoveAll(n.DataDir), nil)
-			succeeds(t, "", "restore", "--from", s.backup, "--data-dir", n.DataDir, "--credentials", own)
-			s.launch(t, i)
-		}
-		succeeds(t, "", "found", "--dir", s.Dir, "--timeout", testPatience.String())
+	var restores uint64
+	for round := range 3 {
+		s.restoreAll()
 		own := fmt.Sprint("after restore ", round+1)
 		s.submit(own)
 		after := s.positionAfter(3, own)
+		equal(t, "whether Restores rises", after.Epoch > restores, true)
+		restores = after.Epoch
 		for _, n := range s.Nodes {
-			equal(t, "the count", must(first(s.ctx, t, s.credentials(), n.Address(), tidewater.From(3)))(t).Restores, uint64(round+1))
+			equal(t, "Restores", must(first(s.ctx, t, s.credentials(), n.Address(), tidewater.From(3)))(t).Restores, restores)
 			for _, at := range undone {
 				_, err := first(s.ctx, t, s.credentials(), n.Address(), at)
 				if undo, is := errors.AsType[*tidewater.EpochError](err); !is || undo.FirstIndex != 3 {
@@ -149,6 +144,7 @@ func TestFormattingAgainBeginsAnotherHistory(t *testing.T) {
 	s := newSite(t)
 	undone := s.positionAfter(2, "a2")
 	s.redo([]int{0, 1, 2}, "format")
+	s.found()
 	s.submit("b1", "b2", "b3")
 	s.expectUndone(undone, s.Nodes[:3])
 	s.positionAfter(2, "b2")
@@ -314,7 +310,7 @@ func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {
 		server := must(core.Start(ctx, core.Config{
 			Node: node.Config{Credentials: must(identity.Load(own))(t)}, Cores: address, DataDir: filepath.Join(dir, folder), MarkDir: t.TempDir(),
 		}))(t)
-		succeeds(t, "", "found", "--authority", dir, "--credentials", operator, "--cores", address[0]) // The format needs it, under that release's authority.
+		succeeds(t, "", "found", "--authority", dir, "--credentials", operator, "--cores", address[0])
 		succeeds(t, strings.Repeat("new\n", 13), "submit", "--credentials", operator, "--cores", address[0])
 		var got [2]string
 		for i := range got {

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
-func TestARestoreWithTheAuthorityKeepsTheRenewals(t *testing.T) {
+func TestARestoreKeepsTheRenewals(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	d, backup := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0"), t.TempDir()
 	core, installed := d.nodes[0], filepath.Join(t.TempDir(), "brief.pem")
@@ -27,6 +27,7 @@ func TestARestoreWithTheAuthorityKeepsTheRenewals(t *testing.T) {
 	equal(t, "the error of removing", os.RemoveAll(core.DataDir), nil)
 	succeeds(t, "", "restore", "--from", backup, "--data-dir", core.DataDir, "--credentials", devcluster.CredentialsFile(d.dir, core.Name))
 	background(t, core.Argv[1:]...)
+	succeeds(t, "", "found", "--dir", d.dir)
 	succeeds(t, "", "submit", "--dir", d.dir, "second")
 	succeeds(t, "", "submit", "--credentials", installed, "--cores", core.Address(), "third")
 }

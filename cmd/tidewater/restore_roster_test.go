@@ -8,7 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
-func TestARestoreWithTheAuthorityExpectsTheReceiversThatTheBackupLacks(t *testing.T) {
+func TestARestoreExpectsTheReceiversThatTheBackupLacks(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	d, backup := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0"), t.TempDir()
 	core := d.nodes[0]

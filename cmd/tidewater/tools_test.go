@@ -79,6 +79,7 @@ func TestAPlainProbeLearnsOnlyYesOrNo(t *testing.T) {
 	data := filepath.Join(dir, "data")
 	succeeds(t, "", "format", "--credentials", devcluster.CredentialsFile(dir, "only"), "--data-dir", data)
 	start("only", "core", "--listen", core, "--data-dir", data, "--mark-dir", filepath.Join(dir, "mark"), "--health-listen", coreProbes)
+	succeeds(t, "", "found", "--authority", dir, "--credentials", devcluster.CredentialsFile(dir, devcluster.Operator), "--cores", core)
 	await(coreProbes, "/readyz", "200 OK: ready\n")
 	await(receiverProbes, "/readyz", "200 OK: ready\n")
 }

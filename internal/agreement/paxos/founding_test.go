@@ -1,33 +1,64 @@
 package paxos_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// bootUnfounded starts one of five cores with a log that is formatted, or else empty.
-func (s *script) bootUnfounded(c record.Core, formatted bool) {
-	var charter record.Charter
-	if formatted {
-		charter = draftOf(c, record.FirstRank)
+// founders is five cores that wait for a history, and their authority.
+type founders struct {
+	*script
+	past record.Past
+	rank uint64
+}
+
+func newFounders(t *testing.T) *founders {
+	f := &founders{script: &script{t: t, cores: make([]*member, 5)}}
+	for _, c := range f.all() {
+		f.format(c)
 	}
-	state := record.State{Voter: record.Voter{Whole: formatted}}
-	seq, err := sequencer.Replay(sequencer.DefaultLimits, state, nil)
-	if err != nil {
-		s.t.Fatal(err)
+	return f
+}
+
+func (f *founders) format(c record.Core) { f.bootWith(c, draftOf(c, 1+uint64(f.runs))) }
+
+func (f *founders) bootWith(c record.Core, charter record.Charter) {
+	state := record.State{Voter: record.Voter{Whole: charter.Stage != record.Blank}}
+	f.bootListening(c, paxos.Config{Cores: facts.Founders("scripted", "a", "b", "c", "d", "e"), Charter: charter, State: state})
+}
+
+// sign returns the zero charter if the authority signs none.
+func (f *founders) sign() record.Charter {
+	var offers []record.Offer
+	for c, m := range f.cores {
+		offer := m.Offer(0)
+		offer.Name = offer.Cores[c].Name
+		offers = append(offers, offer)
 	}
-	s.runs++
-	m := &member{}
-	m.Node = paxos.New(s.now, paxos.Config{
-		Self: c, Cores: facts.Founders("scripted", "a", "b", "c", "d", "e"), Run: s.runs, Charter: charter, Draw: 1000 * uint64(s.runs),
-		State: state, Sequencer: seq, Policy: &m.policy,
-	})
-	s.cores[c] = m
+	next, _ := f.past.Next(offers, f.rank)
+	if next.Manifest.Rank > f.rank {
+		f.past, f.rank = f.past.With(next), next.Manifest.Rank
+	}
+	return next
+}
+
+// expectEpoch lets all cores talk for long enough to found one.
+func (f *founders) expectEpoch(when string, want uint64) {
+	f.t.Helper()
+	for range 4 {
+		f.talk(f.all()...)
+	}
+	for c, m := range f.cores {
+		if got := m.View().Me().Epoch.Number; got != want || m.Ended() {
+			f.t.Fatalf("%s, core %d is at %+v in epoch %d, want %d", when, c, m.Founding(), got, want)
+		}
+	}
 }
 
 // say has a core send a status, which only some hear.
@@ -36,54 +67,73 @@ func (s *script) say(c record.Core, heardBy ...record.Core) {
 	s.step(c, heardBy...)
 }
 
-func TestAFoundingEndsAlthoughItsProposerLosesItsDisk(t *testing.T) {
-	// In each, core 0 has just drawn a number, and told nobody. Some hear of it only after core 0 is empty.
-	for name, goOn := range map[string]func(s *script, pledge *paxos.Status){
-		"its pledge arrives after another number is drawn": func(s *script, pledge *paxos.Status) {
-			for s.cores[1].Founding().Stage == record.Drafted {
-				for _, c := range s.all() {
-					s.say(c, s.all()...)
-					if s.cores[1].Founding().Stage != record.Drafted {
-						break
+func TestDraftsAreFoundedOnlyWithACharterThatNamesThem(t *testing.T) {
+	f := newFounders(t)
+	f.expectEpoch("with no charter", 0)
+	spent := f.sign()
+	for _, c := range f.all() {
+		f.format(c)
+		f.cores[c].Pledge(spent)
+	}
+	f.expectEpoch("with that of earlier drafts", 0)
+	own := f.sign()
+	foreign := own
+	foreign.Epoch.FirstIndex++
+	f.cores[0].Pledge(foreign)
+	f.expectEpoch("with that of another backup", 0)
+	f.cores[0].Pledge(own)
+	f.expectEpoch("with their own", own.Epoch.Number)
+}
+
+func TestACharterIsAboveEveryHistoryThatACoreHasHeardOf(t *testing.T) {
+	const latestEpoch = 1 << 50 // far ahead of the cores' clocks
+	f := newFounders(t)
+	f.cores[3].LearnHistory(historyOf(9, latestEpoch))
+	next := f.sign()
+	f.cores[0].Pledge(next)
+	f.expectEpoch("after it was signed", next.Epoch.Number)
+	if next.Epoch.Number <= latestEpoch {
+		t.Errorf("its epoch is %d", next.Epoch.Number)
+	}
+}
+
+func TestADraftLeftFromAnEarlierFoundingFoundsNoOthers(t *testing.T) {
+	f := newFounders(t)
+	f.cores[4].Pledge(f.sign())
+	for c := range record.Core(4) {
+		f.format(c)
+	}
+	f.expectEpoch("beside a pledge to an earlier charter", 0)
+	next := f.sign()
+	f.cores[0].Pledge(next)
+	f.expectEpoch("once the authority has met all", next.Epoch.Number)
+}
+
+// Runs of the authority are interrupted, charters come late, and cores restart or lose up to two disks.
+func TestAnInterruptedFoundingEndsInOneHistory(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f, random := newFounders(t), rand.New(rand.NewPCG(seed, 0))
+			charters := []record.Charter{f.sign()}
+			for range 40 {
+				c := record.Core(random.IntN(5))
+				switch own := f.cores[c].Charter(); random.IntN(10) {
+				case 0:
+					charters = append(charters, f.sign())
+				case 1, 2:
+					f.cores[c].Pledge(charters[random.IntN(len(charters))])
+				case 3:
+					f.bootWith(c, own)
+				case 4:
+					if c < 2 {
+						f.bootWith(c, record.Charter{})
 					}
+				default:
+					f.say(c, record.Core(random.IntN(5)))
 				}
 			}
-			s.say(1, 4)
-			s.say(4)
-			for _, c := range []record.Core{2, 3} {
-				s.deliver(0, c, pledge)
-				s.say(c, 0)
-				s.say(0, c)
-			}
-		},
-		"its pledge arrives first": func(s *script, pledge *paxos.Status) {
-			s.deliver(0, 3, pledge)
-			s.say(3)
-			s.say(0, s.all()...)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := &script{t: t, cores: make([]*member, 5)}
-			for _, c := range s.all() {
-				s.bootUnfounded(c, true)
-			}
-			for s.cores[0].said == nil || s.cores[0].said.Charter.Stage != record.Pledged {
-				for c := record.Core(1); c < 5; c++ {
-					s.say(c, s.all()...)
-				}
-				if s.say(0); s.cores[0].Founding().Stage == record.Drafted {
-					s.say(0, s.all()...)
-				}
-			}
-			pledge := s.cores[0].said
-			s.bootUnfounded(0, false)
-			goOn(s, pledge)
-			s.talk(s.all()...)
-			for c, m := range s.cores {
-				if epoch := m.View().Me().Epoch; epoch.Number == 0 || epoch != s.cores[1].View().Me().Epoch {
-					t.Errorf("core %d is at %+v, in the epoch %+v", c, m.Founding(), epoch)
-				}
-			}
+			f.cores[4].Pledge(f.sign())
+			f.expectEpoch("in the end", f.past[len(f.past)-1].Epoch.Number)
 		})
 	}
 }

@@ -16,13 +16,10 @@ var (
 	provenDisk    = record.State{Sure: true, Voter: record.Voter{Whole: true}}
 )
 
-// draftOf returns the charter of a formatted log, with a manifest unless the rank is 0.
-func draftOf(c record.Core, rank uint64) record.Charter {
+// draftOf returns the charter of a formatted log.
+func draftOf(c record.Core, logID uint64) record.Charter {
 	charter := record.Charter{Stage: record.Drafted, Epoch: stream.Epoch{FirstIndex: 1}}
-	charter.Founders[c] = 1 + uint64(c)
-	if rank > 0 {
-		charter.Manifest = record.Manifest{Rank: rank, Origin: charter.Origin()}
-	}
+	charter.Founders[c] = logID
 	return charter
 }
 
@@ -60,73 +57,6 @@ func (s *script) bootListening(c record.Core, cfg paxos.Config) {
 	cfg.Self, cfg.Run, cfg.Draw, cfg.Sequencer, cfg.Policy, cfg.ListenFor = c, s.runs, 1000*uint64(s.runs), seq, &m.policy, 600*time.Millisecond
 	m.Node = paxos.New(s.now, cfg)
 	s.cores[c] = m
-}
-
-func drafts(t *testing.T, rank uint64) *script {
-	s := &script{t: t, cores: make([]*member, 3)}
-	for _, c := range s.all() {
-		s.bootListening(c, paxos.Config{Cores: threeFounders, Charter: draftOf(c, rank), State: oldDisk})
-	}
-	return s
-}
-
-// expectFounded lets all cores talk for long enough to found an epoch.
-func (s *script) expectFounded(when string, want bool) {
-	s.t.Helper()
-	for range 4 {
-		s.talk(s.all()...)
-	}
-	for c, m := range s.cores {
-		if stage := m.Founding().Stage; (stage == record.Founded) != want || stage == record.Pledged {
-			s.t.Fatalf("%s, core %d is at %+v", when, c, m.Founding())
-		}
-	}
-}
-
-func (s *script) authorizeAll(m record.Manifest) {
-	for _, core := range s.cores {
-		core.Authorize(m)
-	}
-}
-
-func TestADraftIsFoundedOnlyUnderAManifestForItsOrigin(t *testing.T) {
-	s := drafts(t, 0)
-	s.expectFounded("with no manifest", false)
-	manifest := draftOf(0, 2).Manifest
-	foreign := manifest
-	foreign.Origin.Hash[0]++
-	s.authorizeAll(foreign)
-	s.expectFounded("with that of another backup", false)
-	s.authorizeAll(manifest)
-	s.expectFounded("with its own", true)
-}
-
-func TestADraftNeedsAManifestAsHighAsAnyThatCounts(t *testing.T) {
-	const latestEpoch = 1 << 50 // far ahead of the cores' clocks
-	s := drafts(t, 2)
-	s.cores[0].LearnHistory(historyOf(3, latestEpoch))
-	s.expectFounded("below a history that counts", false)
-	if wanted := s.cores[0].WantedManifest(); !s.cores[0].Founding().Unsigned || wanted.Rank != 3 {
-		t.Fatalf("it is at %+v, and wants a manifest above %d", s.cores[0].Founding(), wanted.Rank)
-	}
-	s.authorizeAll(draftOf(0, 3).Manifest)
-	s.expectFounded("under the same manifest", true)
-	if m := s.cores[0]; m.Ended() || m.View().Me().Epoch.Number <= latestEpoch {
-		t.Errorf("its epoch is %d", m.View().Me().Epoch.Number)
-	}
-}
-
-func TestADraftIsNotFoundedBesideCoresThatWereAdded(t *testing.T) {
-	for _, heardBy := range [][]record.Core{nil, {0}, {2}} {
-		s := drafts(t, record.FirstRank)
-		s.talk(s.all()...)
-		for _, c := range heardBy {
-			s.deliver(3, c, wordOf(foundedAs(record.FirstRank, 1), grownTo(4, "a", "b", "c"), 3))
-		}
-		s.expectFounded("under the first manifest", heardBy == nil)
-		s.authorizeAll(draftOf(0, record.FirstRank+1).Manifest)
-		s.expectFounded("under a higher one", true)
-	}
 }
 
 func TestOnlyALaterHistoryThatCountsEndsACore(t *testing.T) {
@@ -238,26 +168,5 @@ func TestAnEmptyCoreIsNotStrandedByTheListOfAnotherHistory(t *testing.T) {
 				t.Errorf("after the list of %s, the empty core is at %+v, with a list of generation %d", name, m.Founding(), m.Cores().Generation)
 			}
 		}
-	}
-}
-
-func TestADraftTakesNoManifestFromAFoundedCore(t *testing.T) {
-	spent := draftOf(2, 2)
-	spent.Stage, spent.Epoch.Number = record.Founded, 5
-	s := drafts(t, 0)
-	s.deliver(2, 0, &paxos.Status{From: 2, Run: 99, Seq: 1, Epoch: spent.Epoch, Charter: &spent})
-	s.step(0)
-	s.expectFounded("with the manifest of a founded core", false)
-}
-
-func TestADraftLeftFromAnEarlierRestoreSignsForNoOther(t *testing.T) {
-	const spent = 5
-	for _, own := range []uint64{0, record.FirstRank} { // restored, or formatted
-		s := drafts(t, own)
-		s.cores[2].Authorize(draftOf(2, spent).Manifest)
-		s.expectFounded("beside a draft that was signed for an earlier founding", false)
-		s.cores[0].Authorize(draftOf(0, spent+1).Manifest)
-		s.cores[1].Authorize(draftOf(1, spent+2).Manifest)
-		s.expectFounded("once the authority has signed for each", true)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
-	"tidewater.example/tidewater/internal/server/core"
 )
 
 // expectIssued does the part of "tidewater found" that follows the signature, for an authority without receivers.
@@ -62,45 +61,6 @@ func TestAwaitMissesADepotThatChangedItsZoneAfterTheBackup(t *testing.T) {
 		c.must(moved.Close())
 		c.wantAwait(client, arrival(2, "west"), "[{moved silent 0}]")
 		c.wantAwait(client, arrival(2, "east"), "yes at 1")
-	})
-}
-
-func TestAwaitMissesALateJoinerAfterARestoreThatWasSignedAtOnce(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		folder := c.authorityFolder()
-		for _, name := range []string{"closed", "Joiner", "steady"} {
-			c.must(folder.Issue(identity.Request{Role: identity.Receiver, Validity: time.Hour}, []string{name}, false))
-		}
-		c.startDispatcher(c.startDepot("steady", "").Reader)
-		closed := c.startDepot("closed", "")
-		time.Sleep(enrolment)
-		c.must(closed.Close())
-		c.retire("closed")
-		c.submit(c.dial(), 1, 10)
-		backup := c.backUp()
-
-		joiner := c.startDepot("Joiner", "")
-		c.startDispatcher(joiner.Reader)
-		time.Sleep(enrolment)
-		c.must(joiner.Close())
-		c.stop(0, 1, 2)
-		for i := range c.cores {
-			config := c.config(i)
-			config.Node.Listen = c.addresses[i]
-			c.draftFrom(backup, i)
-			c.must(folder.LeaveIssued(config.Node.DataDir))
-			c.sign(i)
-			started, err := core.Start(c.ctx, config)
-			c.must(err)
-			c.cores[i] = started
-		}
-		client := c.dial()
-		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(2, ""), "[{joiner silent 0}]")
-		c.retire("joiner")
-		c.expect(c.cores[0].Status().GetName())
-		c.wantAwait(client, arrival(2, ""), "yes at 1")
 	})
 }
 

@@ -25,6 +25,7 @@ func TestNoClientIDIsHandedOutAgainByAnotherHistory(t *testing.T) {
 				c.stop(0)
 				c.disks[0].Replace(dataDir, nil)
 				c.must(store.Format(c.disks[0], dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Core: record.Core(0), Cores: 1}))
+				c.founding = true
 				c.start(0)
 			}
 		},

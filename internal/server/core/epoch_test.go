@@ -46,7 +46,6 @@ func (c *cluster) draftFrom(backup faultfs.Snapshot, i int) {
 	c.must(err)
 }
 
-
 // backUp returns the first core's folder, once that holds all that was committed.
 func (c *cluster) backUp() faultfs.Snapshot {
 	for c.ctx.Err() == nil {

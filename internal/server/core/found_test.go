@@ -90,14 +90,14 @@ func TestRestoredCoresWaitForTheAuthorityAndGetItsRevocations(t *testing.T) {
 		}
 
 		founded, err := c.operator().Found(c.ctx, folder, c.addresses[:1], time.Minute, refuse)
-		if c.must(err); !founded.Signed || founded.History.Epoch.FirstIndex != 11 {
+		if c.must(err); !founded.Signed || founded.Epoch.FirstIndex != 11 {
 			t.Errorf("it came to %+v", founded)
 		}
 		if _, err := tidewater.Dial(c.ctx, stolen, c.addresses, coretest.ClientOn(c.net)); err == nil || !strings.Contains(err.Error(), "revoked") {
 			t.Errorf("a client that was revoked after the backup got %v", err)
 		}
 		c.submit(c.dial(), 10, 10)
-		if again := c.found(c.addresses...); again.Signed || again.History.ID() != founded.History.ID() {
+		if again := c.found(c.addresses...); again.Signed || again.Epoch != founded.Epoch {
 			t.Errorf("a second run came to %+v", again)
 		}
 		c.check(2, 1)
@@ -163,7 +163,7 @@ func TestAReceiverOfTheOldSideFollowsToTheRestoredCores(t *testing.T) {
 		if !slices.Equal(founded.Ended, []string{"added-1", "added-2"}) {
 			t.Errorf("it came to %+v", founded)
 		}
-		g.awaitEpoch(receiver, founded.History.Epoch.Number)
+		g.awaitEpoch(receiver, founded.Epoch.Number)
 		_, err = g.first(receiver.Reader, undone.Next())
 		if undo, is := errors.AsType[*tidewater.EpochError](err); !is || undo.FirstIndex != 2 {
 			t.Errorf("a reader of an undone command got %v", err)

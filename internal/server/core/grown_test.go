@@ -4,7 +4,6 @@ package core_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/node"
@@ -157,8 +155,6 @@ func TestCoresThatMissedARestoreStayStoppedAfterARestart(t *testing.T) {
 		g.backup = g.disks[1].Snapshot(dataDir)
 		g.draftFrom(g.backup, 1)
 		g.draftFrom(g.backup, 2)
-		g.sign(1)
-		g.sign(2)
 		g.startFounder(g.restored)
 		g.cores[1], g.cores[2] = g.startAdded(1), g.startAdded(2)
 		for i := range g.cores {
@@ -251,18 +247,17 @@ func TestAFormatOfTheOnlyFounderWaitsForTheAuthority(t *testing.T) {
 }
 
 func TestAnUnsignedFormatOfTheFounderEndsNoAddedCores(t *testing.T) {
-	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		g := newGrown(t)
 		g.stop(0, 1, 2)
 		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
 		time.Sleep(5 * stream.Promise)
 		if g.startBothAdded() {
-			failure = errors.New("the cores that have every command have stopped for good")
-			g.awaitWaiting(1, "may have the only copy of commands, so keep that")
+			t.Fatal("the cores that have every command have stopped for good")
 		}
+		g.submit(g.dial(), 1, 10)
+		g.check(1, 1)
 	})
-	knownbug.Always(t, "A mistaken format or an abandoned restore can stop healthy cores", failure)
 }
 
 func TestAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {
@@ -278,7 +273,10 @@ func testAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {
 	g.startFounder(emptied)
 	g.must(g.restored(g.disks[1], store.Identity{Cluster: g.config(0).Node.Credentials.Cluster(), Core: 1, Cores: 1}))
 	g.cores = append(g.cores, g.startAdded(1))
-	g.awaitWaiting(1, "the backup has added-1 as a learner")
+	_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, stream.Promise, refuse)
+	if !strings.Contains(fmt.Sprint(err), "the backup has added-1 as a learner") {
+		t.Fatalf("got %v", err)
+	}
 
 	g.stop(0)
 	g.startFounder(g.restored)

@@ -24,7 +24,7 @@ func (c *cluster) restoreLastDisk(files faultfs.Snapshot, restored ...int) (repo
 			var err error
 			report, err = restoretest.RestoreIf(disk, "/survivor", dataDir, id, func(store.Report) error { return nil })
 			c.must(err)
-			c.sign(i)
+			c.founding = true
 		}
 		c.start(i)
 	}

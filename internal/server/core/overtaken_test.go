@@ -47,7 +47,7 @@ func TestABackupKeepsWhatIsTrimmedWhileItIsCopied(t *testing.T) {
 		c.disks[0].Replace(dataDir, nil)
 		_, err = restoretest.Restore(c.disks[0], "/backup", dataDir, report.Identity)
 		c.must(err)
-		c.sign(0)
+		c.founding = true
 		c.start(0)
 		c.awaitReady(0)
 		c.check(0, 1)

@@ -1,31 +1,34 @@
 package core_test
 
 import (
-	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/store"
 )
 
-func TestASecondRestoreOfOneBackupIsCounted(t *testing.T) {
+func TestRestoresRisesAtEachRestoreOfOneBackup(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		c.submit(c.dial(), 1, 10)
 		backup := c.backUp()
-		for range 2 {
+		var restores, client uint64
+		for range 3 {
 			c.stop(0)
-			c.restore(backup, 0)
-			c.awaitReady(0)
-		}
-		c.submit(c.dial(), 1, 10)
-		command, err := c.first(c.subscriber(c.addresses...).Reader, tidewater.From(2))
-		if c.must(err); command.Restores != 2 {
-			t.Errorf("after two restores the count is %d", command.Restores)
+			maps.DeleteFunc(c.committed, func(index uint64, _ string) bool { return index > 1 })
+			c.draftFrom(backup, 0)
+			c.start(0)
+			c.found(c.addresses...) // Its folder recalls no restore.
+			id := c.register()
+			command, err := c.first(c.subscriber(c.addresses...).Reader, tidewater.From(2))
+			c.must(err)
+			if command.Restores <= restores || id <= client {
+				t.Errorf("Restores goes from %d to %d, and the ids from %d to %d", restores, command.Restores, client, id)
+			}
+			restores, client = command.Restores, id
 		}
 	})
 }
@@ -57,7 +60,6 @@ func TestClientIDsRiseAcrossARestoreOfAnOlderBackup(t *testing.T) {
 }
 
 func TestClientIDsRiseAcrossAFormatAfterARestore(t *testing.T) {
-	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		c.register()
@@ -69,13 +71,12 @@ func TestClientIDsRiseAcrossAFormatAfterARestore(t *testing.T) {
 		c.disks[0].Replace(dataDir, nil)
 		clear(c.committed)
 		c.must(store.Format(c.disks[0], dataDir, store.Identity{Cluster: c.authority.Cluster(), Cores: 1}))
-		c.sign(0)
 		c.start(0)
+		c.found(c.addresses...) // Its folder recalls no restore.
 		if id := c.register(); id <= last {
-			failure = fmt.Errorf("the id %d follows %d, which may now be handed out again", id, last)
+			t.Errorf("the id %d follows %d, which may now be handed out again", id, last)
 		}
 	})
-	knownbug.Always(t, "A restored history's client ids can be handed out again", failure)
 }
 
 // register returns the id of a new client, a second after its one command.
@@ -98,10 +99,8 @@ func TestClientIDsRiseAcrossARollbackToBeforeARestore(t *testing.T) {
 		last := c.register()
 		c.blackout(folder)
 		maps.DeleteFunc(c.committed, func(index uint64, _ string) bool { return index > 1 })
-		var failure error
 		if id := c.register(); id <= last {
-			failure = fmt.Errorf("the id %d follows %d, which may now be handed out again", id, last)
+			t.Errorf("the id %d follows %d, which may now be handed out again", id, last)
 		}
-		knownbug.Always(t, "A restored history's client ids can be handed out again", failure)
 	})
 }

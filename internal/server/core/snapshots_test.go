@@ -303,7 +303,7 @@ func testRestoreCarriesTheSnapshotOfItsBackupAndNoLaterOne(t *testing.T) {
 	c.disks[0].Replace(dataDir, files)
 	_, err = restoretest.Restore(c.disks[0], "/backup", dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Core: record.Core(0), Cores: 1})
 	c.must(err)
-	c.sign(0)
+	c.founding = true
 	c.start(0)
 	c.awaitReady(0)
 	client = c.dial()
