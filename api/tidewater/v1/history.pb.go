@@ -148,10 +148,8 @@ func (x *GetHistoryResponse) GetOffer() []byte {
 
 type AuthorizeHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In PEM.
-	Manifest []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// The charter that it was signed for. A core ignores one that does not name its log.
-	Charter       []byte `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"`
+	// It has the signed manifest. A core ignores one that does not name its log.
+	Charter       []byte `protobuf:"bytes,3,opt,name=charter,proto3" json:"charter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,13 +182,6 @@ func (x *AuthorizeHistoryRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AuthorizeHistoryRequest.ProtoReflect.Descriptor instead.
 func (*AuthorizeHistoryRequest) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_history_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *AuthorizeHistoryRequest) GetManifest() []byte {
-	if x != nil {
-		return x.Manifest
-	}
-	return nil
 }
 
 func (x *AuthorizeHistoryRequest) GetCharter() []byte {
@@ -249,10 +240,9 @@ const file_tidewater_v1_history_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
 	"waitingFor\x12\x18\n" +
 	"\acharter\x18\a \x01(\fR\acharter\x12\x14\n" +
-	"\x05offer\x18\b \x01(\fR\x05offerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"O\n" +
-	"\x17AuthorizeHistoryRequest\x12\x1a\n" +
-	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x18\n" +
-	"\acharter\x18\x02 \x01(\fR\acharter\"\x1a\n" +
+	"\x05offer\x18\b \x01(\fR\x05offerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"?\n" +
+	"\x17AuthorizeHistoryRequest\x12\x18\n" +
+	"\acharter\x18\x03 \x01(\fR\acharterJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x1a\n" +
 	"\x18AuthorizeHistoryResponse2\xc9\x01\n" +
 	"\x0eHistoryService\x12T\n" +
 	"\n" +

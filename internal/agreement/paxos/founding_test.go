@@ -112,28 +112,26 @@ func TestADraftLeftFromAnEarlierFoundingFoundsNoOthers(t *testing.T) {
 // Runs of the authority are interrupted, charters come late, and cores restart or lose up to two disks.
 func TestAnInterruptedFoundingEndsInOneHistory(t *testing.T) {
 	for seed := range uint64(300) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			f, random := newFounders(t), rand.New(rand.NewPCG(seed, 0))
-			charters := []record.Charter{f.sign()}
-			for range 40 {
-				c := record.Core(random.IntN(5))
-				switch own := f.cores[c].Charter(); random.IntN(10) {
-				case 0:
-					charters = append(charters, f.sign())
-				case 1, 2:
-					f.cores[c].Pledge(charters[random.IntN(len(charters))])
-				case 3:
-					f.bootWith(c, own)
-				case 4:
-					if c < 2 {
-						f.bootWith(c, record.Charter{})
-					}
-				default:
-					f.say(c, record.Core(random.IntN(5)))
+		f, random := newFounders(t), rand.New(rand.NewPCG(seed, 0))
+		charters := []record.Charter{f.sign()}
+		for range 40 {
+			c := record.Core(random.IntN(5))
+			switch own := f.cores[c].Charter(); random.IntN(10) {
+			case 0:
+				charters = append(charters, f.sign())
+			case 1, 2:
+				f.cores[c].Pledge(charters[random.IntN(len(charters))])
+			case 3:
+				f.bootWith(c, own)
+			case 4:
+				if c < 2 {
+					f.bootWith(c, record.Charter{})
 				}
+			default:
+				f.say(c, record.Core(random.IntN(5)))
 			}
-			f.cores[4].Pledge(f.sign())
-			f.expectEpoch("in the end", f.past[len(f.past)-1].Epoch.Number)
-		})
+		}
+		f.cores[4].Pledge(f.sign())
+		f.expectEpoch(fmt.Sprint("with seed ", seed), f.past[len(f.past)-1].Epoch.Number)
 	}
 }

@@ -28,8 +28,8 @@ const (
 type Charter struct {
 	Stage Stage
 	Epoch stream.Epoch
-	// Opener is the empty block that follows the backup in a restored epoch. In any other, only
-	// its LastClient may be set.
+	// Opener is the empty block that follows the backup in a restored epoch. It is
+	// zero in any other.
 	Opener stream.Header
 	// Founders has the id of each log that was drafted for this epoch, by core.
 	// A Drafted log knows only its own.
@@ -39,6 +39,8 @@ type Charter struct {
 	// Ended says that another history has replaced this one. Successor is that one, if it is signed.
 	Ended     bool
 	Successor History
+	// lead is the ClientLead of a history that has no Opener.
+	lead stream.ClientID
 }
 
 // ID returns the place of the log's history among the others.
@@ -51,7 +53,7 @@ func (c Charter) IsRestore() bool { return c.Opener.Number > 0 }
 func (c Charter) Origin() Origin {
 	return Origin{
 		Parent: c.Epoch.Parent, Block: max(c.Opener.Number, 1) - 1, FirstIndex: c.Epoch.FirstIndex,
-		Hash: sha256.Sum256(c.AppendFounding(nil)),
+		Hash: sha256.Sum256(codec.AppendUint(c.AppendFounding(nil), c.lead)),
 	}
 }
 
@@ -79,7 +81,7 @@ func (c Charter) Takes(next Charter, core Core) bool {
 // or earlier was restored, and never falls from one history to the next.
 func (c Charter) ClientLead() stream.ClientID {
 	number := stream.ClientID(cmp.Or(c.Epoch.Number, c.Epoch.Parent))
-	return max(c.Opener.LastClient, number) - number
+	return max(c.Opener.LastClient, number+c.lead) - number
 }
 
 // Append appends the encoding of c, in two parts.
@@ -100,8 +102,11 @@ func (c Charter) AppendSigned(b []byte) []byte {
 		if c.Manifest.Rank > 0 || c.Ended {
 			b = c.Manifest.Append(b)
 		}
-		if c.Ended {
+		if c.Ended || c.lead > 0 {
 			b = c.Successor.Append(codec.AppendBool(b, c.Ended))
+		}
+		if c.lead > 0 {
+			b = codec.AppendUint(b, c.lead)
 		}
 		return b
 	})
@@ -116,7 +121,9 @@ func ReadCharter(r *codec.Reader) Charter {
 
 // ReadSigned reads what AppendSigned wrote.
 func (c *Charter) ReadSigned(r *codec.Reader) {
-	r.Fields(func() { c.Manifest, c.Ended, c.Successor = ReadManifest(r), r.Bool(), ReadHistory(r) })
+	r.Fields(func() {
+		c.Manifest, c.Ended, c.Successor, c.lead = ReadManifest(r), r.Bool(), ReadHistory(r), stream.ClientID(r.Uint())
+	})
 }
 
 // ReadFounding reads what Charter.AppendFounding wrote.

@@ -81,12 +81,13 @@ func (p Past) following(draft Offer, floor, draw uint64) Charter {
 		}
 	}
 	next.Epoch.Number = stream.DrawAbove(floor, draw)
-	// Epochs' numbers rise faster than clients can register, so these ids are above those of every earlier history.
-	next.Opener.LastClient = stream.ClientID(next.Epoch.Number) + lead
-	if next.IsRestore() {
-		next.Opener.LastClient = max(next.Opener.LastClient, draft.LeastClient)
-		next.Opener.Restores = next.Epoch.Number
+	if !next.IsRestore() {
+		next.lead = lead
+		return next
 	}
+	// Epochs' numbers rise faster than clients can register, so these ids are above those of every earlier history.
+	next.Opener.LastClient = max(stream.ClientID(next.Epoch.Number)+lead, draft.LeastClient)
+	next.Opener.Restores = next.Epoch.Number
 	return next
 }
 

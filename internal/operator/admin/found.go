@@ -156,7 +156,7 @@ func (f *founder) begin(ctx context.Context, next record.Charter) error {
 
 func (f *founder) hand(ctx context.Context, charter record.Charter) {
 	f.handed = charter
-	request := &v1.AuthorizeHistoryRequest{Manifest: identity.ManifestPEM(charter.Manifest), Charter: charter.AppendFounding(nil)}
+	request := &v1.AuthorizeHistoryRequest{Charter: charter.Append(nil)}
 	f.callHistory(ctx, f.drafts(), func(ctx context.Context, core tidewaterv1connect.HistoryServiceClient) error { // The next round shows how it went.
 		_, err := core.AuthorizeHistory(ctx, connect.NewRequest(request))
 		return err

@@ -68,7 +68,7 @@ func (c *Core) Offer() record.Offer {
 // Pledge takes a charter that the authority has signed. It ignores one that does not name this log.
 func (c *Core) Pledge(charter record.Charter) error {
 	signed := c.node.Credentials().HighestManifest(identity.ManifestPEM(charter.Manifest))
-	if signed.Rank == 0 || signed.Origin != charter.Origin() || charter.Stage != record.Pledged {
+	if signed.Rank == 0 || signed.Origin != charter.Origin() || charter.Stage != record.Pledged || charter.Ended {
 		return errors.New("this cluster's authority has not signed that charter")
 	}
 	c.mu.Lock()
@@ -86,8 +86,7 @@ func (c historyService) GetHistory(context.Context, *connect.Request[v1.GetHisto
 }
 
 func (c historyService) AuthorizeHistory(_ context.Context, r *connect.Request[v1.AuthorizeHistoryRequest]) (*connect.Response[v1.AuthorizeHistoryResponse], error) {
-	charter := record.ReadFounding(codec.NewReader(r.Msg.GetCharter())) // The manifest fits none that is malformed.
-	charter.Manifest = c.node.Credentials().HighestManifest(r.Msg.GetManifest())
+	charter := record.ReadCharter(codec.NewReader(r.Msg.GetCharter())) // No signature fits one that is malformed.
 	if err := c.Pledge(charter); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
