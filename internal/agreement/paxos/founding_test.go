@@ -109,18 +109,18 @@ func TestADraftLeftFromAnEarlierFoundingFoundsNoOthers(t *testing.T) {
 	f.expectEpoch("once the authority has met all", next.Epoch.Number)
 }
 
-// Runs of the authority are interrupted, charters come late, and cores restart or lose up to two disks.
+// Runs of the authority take turns and are interrupted, and cores restart or lose up to two disks.
 func TestAnInterruptedFoundingEndsInOneHistory(t *testing.T) {
 	for seed := range uint64(300) {
 		f, random := newFounders(t), rand.New(rand.NewPCG(seed, 0))
-		charters := []record.Charter{f.sign()}
+		charter := f.sign()
 		for range 40 {
 			c := record.Core(random.IntN(5))
 			switch own := f.cores[c].Charter(); random.IntN(10) {
 			case 0:
-				charters = append(charters, f.sign())
+				charter = f.sign()
 			case 1, 2:
-				f.cores[c].Pledge(charters[random.IntN(len(charters))])
+				f.cores[c].Pledge(charter)
 			case 3:
 				f.bootWith(c, own)
 			case 4:

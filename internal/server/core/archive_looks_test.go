@@ -29,6 +29,7 @@ func newCoreIn(t *testing.T, format stream.Format) *cluster {
 	c.stop(0)
 	c.disks[0].Replace(dataDir, nil)
 	c.must(store.FormatIn(format, c.disks[0], dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Cores: 1}, 0))
+	c.founding = true
 	c.start(0)
 	return c
 }

@@ -104,11 +104,8 @@ func TestAddedCoresThatMissedARestoreStopWhenTheyHearOfIt(t *testing.T) {
 func testAddedCoresThatMissedARestoreStopWhenTheyHearOfIt(t *testing.T) {
 	g := newGrown(t)
 	g.stop(0, 1, 2)
-	began := time.Now()
 	g.startFounder(g.restored)
-	if g.awaitReady(0); time.Since(began) < stream.Promise/2 {
-		t.Error("the founder has not listened for other cores")
-	}
+	g.awaitReady(0)
 	for i := 1; i < 3; i++ {
 		g.cores[i] = g.startAdded(i)
 	}

@@ -163,7 +163,7 @@ func TestARestoreEndsALeaseForThoseWhoWatchIt(t *testing.T) {
 		defer client.CloseIdleConnections()
 		read, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{FromIndex: 2}))
 		c.must(err)
-		if commands := read.Msg.GetCommands(); len(commands) != 1 || commands[0].GetRestores() != 1 {
+		if commands := read.Msg.GetCommands(); len(commands) != 1 || commands[0].GetRestores() != c.cores[0].Status().GetEpoch() {
 			t.Errorf("over gRPC, the first command after the restore is %v", commands)
 		}
 	})

@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestALogThatFormat4HadStoppedStaysEnded(t *testing.T) {
@@ -24,6 +27,32 @@ func TestALogThatFormat4HadStoppedStaysEnded(t *testing.T) {
 		got, err := decodeMeta(append(half, half...))
 		if want := (record.Charter{Stage: record.Founded, Ended: places > 0}); err != nil || got.charter != want {
 			t.Errorf("with %d rivals the charter is %+v: %v", places, got.charter, err)
+		}
+	}
+}
+
+func TestOnlyTheReleaseThatHasMadeADraftStartsFromIt(t *testing.T) {
+	for _, by := range []stream.Format{0, stream.Latest, stream.Latest + 1} {
+		for _, stage := range []record.Stage{record.Drafted, record.Founded} {
+			config := Config{FS: vfs.OS{}, Dir: t.TempDir(), MarkDir: t.TempDir(), Identity: Identity{Cluster: "test", Cores: 1}}
+			f := folder{fs: config.FS, dir: config.Dir}
+			formatErr := Format(config.FS, config.Dir, config.Identity)
+			m, err := f.readMeta()
+			m.draftedBy, m.charter.Stage = by, stage
+			if err := errors.Join(formatErr, err, f.writeMeta(m)); err != nil {
+				t.Fatal(err)
+			}
+			log, _, err := Open(config)
+			if err == nil {
+				err = log.Close()
+			}
+			var want error
+			if stage == record.Drafted && by != stream.Latest {
+				want = ErrOtherRelease
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("a log at stage %d, drafted in format %d, gives the error %v", stage, by, err)
+			}
 		}
 	}
 }
