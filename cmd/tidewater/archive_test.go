@@ -144,6 +144,7 @@ func TestAClusterIsRestoredFromABucket(t *testing.T) {
 	for _, core := range d.nodes {
 		background(t, core.Argv[1:]...)
 	}
+	succeeds(t, "", "found", "--dir", d.dir)
 	equal(t, "the next index", succeeds(t, "", "submit", "--dir", d.dir, "next"), "501\n")
 	ofHistory := regexp.MustCompile(`"(epoch|proof)":[^,}]*`)
 	if after := succeeds(t, "", tail...); ofHistory.ReplaceAllString(after, "") != ofHistory.ReplaceAllString(before, "") {

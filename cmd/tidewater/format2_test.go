@@ -29,6 +29,9 @@ func serveReleased(t *testing.T, dir, data string) (cores []string, as func(hold
 	as = func(holder string, args ...string) []string {
 		return append(args, "--credentials", devcluster.CredentialsFile(dir, holder), "--cores", cores[0])
 	}
+	if server.Offer().Charter.Waits() {
+		succeeds(t, "", as(devcluster.Operator, "found", "--authority", dir)...)
+	}
 	return cores, as, func() {
 		equal(t, "the core's end", server.Close(), nil)
 		release()
@@ -102,8 +105,7 @@ func restoreReleased(t *testing.T, release string) {
 	dir := copyOfRelease(t, release)
 	data := filepath.Join(dir, "restored")
 	contains(t, "the report", succeeds(t, "", "verify", "--data-dir", filepath.Join(dir, "backup")), "commands  7 to 10")
-	succeeds(t, "", "restore", "--data-dir", data, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", filepath.Join(dir, "backup"),
-		"--cores", vacantAddress(t))
+	succeeds(t, "", "restore", "--data-dir", data, "--credentials", devcluster.CredentialsFile(dir, "core-1"), "--from", filepath.Join(dir, "backup"))
 	_, as, stop := serveReleased(t, dir, data)
 	defer stop()
 	equal(t, "the next index", succeeds(t, "", as("app", "submit", "command 11")...), "11\n")

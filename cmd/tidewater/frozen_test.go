@@ -223,7 +223,7 @@ func TestFrozenCopiesAreReadAndRestoredWhole(t *testing.T) {
 				f.checkCommands("the export", succeeds(t, "", "export", flag, f.path(source), "--from", fmt.Sprint(oldest)), oldest)
 
 				succeeds(t, "", "restore", "--data-dir", f.path("restored"), "--credentials", f.credentials("core-1"),
-					"--from", f.path(source), "--cores", vacantAddress(t))
+					"--from", f.path(source))
 				defer f.serve("restored")()
 				f.run("operator", "found", "--authority", f.dir)
 				equal(t, "the next index", f.run("app", "submit", "more"), fmt.Sprintln(frozenLast+1))

@@ -157,7 +157,7 @@ func TestServedLeasesNeedATableAfterAnEarlierTrim(t *testing.T) {
 func TestTokensRiseAcrossARestore(t *testing.T) {
 	s := serveLeases(newSite(t))
 	ada := must(s.acquire("ada"))(t)
-	s.restore(0, 1, 2)
+	s.restoreAll()
 	if bob := must(s.acquire("bob"))(t); bob.GetToken() <= ada.GetToken() {
 		t.Errorf("%v came after %v", bob, ada)
 	}

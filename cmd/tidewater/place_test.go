@@ -80,8 +80,9 @@ func TestAnAddDoesNotGoByTheListOfAnUndoneHistory(t *testing.T) {
 	kill(founder.PID)
 
 	equal(t, "the error of emptying", os.RemoveAll(founder.DataDir), nil)
-	succeeds(t, "", "restore", "--data-dir", founder.DataDir, "--credentials", devcluster.CredentialsFile(d.dir, founder.Name), "--from", backup, "--cores", spare[0])
+	succeeds(t, "", "restore", "--data-dir", founder.DataDir, "--credentials", devcluster.CredentialsFile(d.dir, founder.Name), "--from", backup)
 	background(t, founder.Argv[1:]...)
+	succeeds(t, "", "found", "--dir", d.dir, "--yes")
 	succeeds(t, "", "submit", "--dir", d.dir, "b")
 	background(t, added...)
 	untilPrinted(t, "core-2", d.askAt(spare[0], "cores")...)

@@ -56,7 +56,7 @@ func TestASessionDoesNotSendAgainWhatARestoreUndidUntilItIsToldTo(t *testing.T) 
 	s.backup = t.TempDir()
 	succeeds(t, "", "backup", "--data-dir", s.Nodes[0].DataDir, "--to", s.backup)
 	succeeds(t, "kept\nmistake\n", in...)
-	s.restore(0, 1, 2)
+	s.restoreAll()
 
 	refused := finish(t, program(t, in...), "kept\nmistake\n")
 	told := regexp.MustCompile(`ends at number 1 now.*--session-id (\d+)`).FindStringSubmatch(refused.stderr)

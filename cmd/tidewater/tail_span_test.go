@@ -31,7 +31,7 @@ func TestTailOfASpanReadsOnAcrossARestoreThatLostNoCommand(t *testing.T) {
 	equal(t, "the first line", must(stdout.ReadString('\n'))(t), "a1\n")
 	// The restore takes back the lease time that passes meanwhile.
 	succeeds(t, "", "tail", "--dir", s.Dir, "--until", time.Now().Add(5*time.Second).Format(time.RFC3339))
-	s.restore(0, 1, 2)
+	s.restoreAll()
 	s.submit("a3")
 	equal(t, "the other lines", string(must(io.ReadAll(stdout))(t)), "a2\na3\n")
 	equal(t, "the error of tail", tail.Wait(), nil)

@@ -237,7 +237,7 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		return false, err
 	}
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, state, log.ReadBlock)
-	if err != nil {
+	if err := cmp.Or(log.CheckDraft(), err); err != nil {
 		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
 	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded

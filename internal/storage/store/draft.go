@@ -213,9 +213,9 @@ func (l *Log) shortDraft() error {
 	return fmt.Errorf("the log was restored up to block %d, and ends at %d", charter.Opener.Number-1, l.last.Number)
 }
 
-// checkDraftedHere refuses a draft of another release, which may have made another log of the same sources.
-func (m meta) checkDraftedHere() error {
-	if m.charter.Stage == record.Drafted && m.draftedBy != stream.Latest {
+// CheckDraft refuses a draft of another release, which may have made another log of the same sources.
+func (l *Log) CheckDraft() error {
+	if m := l.currentMeta(); m.charter.Stage == record.Drafted && m.draftedBy != stream.Latest {
 		return ErrOtherRelease
 	}
 	return nil

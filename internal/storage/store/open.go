@@ -88,9 +88,6 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if l.meta.identity != id {
 		return state, fmt.Errorf("%w: it belongs to %v, and this is %v", ErrIdentity, l.meta.identity, id)
 	}
-	if err := l.meta.checkDraftedHere(); err != nil {
-		return state, err
-	}
 	if err := l.mark.place(l.fs, markDir, l.meta); err != nil {
 		return state, err
 	}

@@ -44,7 +44,7 @@ func TestOnlyTheReleaseThatHasMadeADraftStartsFromIt(t *testing.T) {
 			}
 			log, _, err := Open(config)
 			if err == nil {
-				err = log.Close()
+				err = errors.Join(log.CheckDraft(), log.Close())
 			}
 			var want error
 			if stage == record.Drafted && by != stream.Latest {
