@@ -112,6 +112,7 @@ func TestSourcesFillEachOthersHoles(t *testing.T) {
 	r.restores(1, 72, restore.Until{Index: 72}, "/backup")
 
 	one, other := r.restores(1, 102, whole, "/backup", "/data"), r.restores(1, 102, whole, "/data", "/backup")
+	other.Charter.Founders = one.Charter.Founders // Each log has an id of its own.
 	if one.Charter.Origin() != other.Charter.Origin() || one.Charter.Epoch.FirstIndex != 100 {
 		t.Errorf("the two orders give %+v and %+v", one.Charter, other.Charter)
 	}

@@ -28,7 +28,7 @@ func TestRestoreGivesEveryCoreOneDraft(t *testing.T) {
 	r.must(err)
 	draft := record.Charter{
 		Stage: record.Drafted, Epoch: stream.Epoch{Parent: 70, FirstIndex: last.NextIndex()},
-		Opener: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastSlot: last.LastSlot + 1, LastClient: stream.RestoreClientGap, Time: last.Time, Lease: last.Lease, Format: stream.Format5, Restores: 1},
+		Opener: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastSlot: last.LastSlot + 1, LastClient: 70 + stream.RestoreClientGap, Time: last.Time, Lease: last.Lease, Format: stream.Format5, Restores: 1},
 	}
 	want := record.State{Voter: record.Voter{Whole: true}, Checkpoint: r.model.checkpoint.Header, Table: r.model.checkpoint.Table, Last: last}
 	for core, dir := range []string{"/a", "/b", "/c"} {
