@@ -39,9 +39,8 @@ type Command struct {
 	// it leaves out time that no core ran through. It is zero for a command from a log
 	// of format 1 or 2, and starts from the last Time of such a log.
 	LeaseTime time.Time
-	// Restores is how often the cluster had been restored from a backup when it ordered the command. It is
+	// Restores is 0 until the cluster is restored from a backup, and rises at each restore. It is no count. It is
 	// the same at every receiver. Where it rises, commands and lease time that others have seen may be missing.
-	// A restore counts once the authority has signed it, even if it is then given up.
 	Restores uint64
 	// Proof is that of the position after it.
 	Proof string
@@ -124,8 +123,9 @@ type Reader struct {
 	readIndex current.ReadFunc
 	cluster   string // its id
 	// board is nil unless the receiver is in this process.
-	board *progress.Board
-	name  *string // nil for none
+	board  *progress.Board
+	name   *string // nil for none
+	worker *string // nil for no id
 	// The snapshots of application go to restore when use says so.
 	application *string // nil for the unnamed line
 	snapshots   subscribe.Snapshots
@@ -215,7 +215,7 @@ func (r Reader) batches(ctx context.Context, from Position, copyData bool) iter.
 func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		from := r.withKeptEpoch(from) // zero once a command is applied
-		subscription, err := r.open(ctx, from)
+		subscription, err := r.open(from)
 		if err != nil {
 			yield(Update{}, err)
 			return

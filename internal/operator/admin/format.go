@@ -10,6 +10,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/health"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -53,7 +54,22 @@ func (r Report) CheckCores(format uint32) error {
 	case r.Voting <= r.Cores/2:
 		return fmt.Errorf("only %d of %d cores answer and vote; see tidewater status", r.Voting, r.Cores)
 	}
-	return nil
+	return r.checkArchives(format)
+}
+
+// CheckNoneIsTooOld returns an error if stream.Oldest would stop a node that runs, or if too few cores answer to tell.
+func (r Report) CheckNoneIsTooOld() error {
+	var old []string
+	for _, n := range r.Nodes {
+		if n.Detail.NodeStatus != nil && n.Detail.GetReadsFormat() < uint32(stream.Oldest) {
+			old = append(old, Plain(n.Name))
+		}
+	}
+	if len(old) > 0 {
+		return fmt.Errorf("it would stop %s. This release rolls only from v0.5.0: roll all nodes to that first, "+
+			"or stop the older ones", someOf(old))
+	}
+	return r.CheckCores(uint32(stream.Oldest))
 }
 
 // CannotRead says, a line for each, who cannot read a format or may not. The report must have the fleet.
@@ -86,9 +102,15 @@ func (r Report) CannotRead(format uint32) (whom []string) {
 				note(who, reads)
 			case reads == 0 && p.GetNextIndex() == 0:
 				doubt(who, "it has not run since its receiver started")
-			case reads > 0 && p.GetShort(): // The format is only that of the others. Workers that decode no blocks may be short for good.
-				doubt(who, fmt.Sprintf("a worker is missing; upgrade and start all of them, or run 'tidewater retire %s'",
+			case p.GetShort(): // The format is only that of those that are left.
+				doubt(who, fmt.Sprintf("several processes have shared it; give each an id, and run 'tidewater retire %s'",
 					Plain(n.Name+"/"+p.GetName())))
+			}
+		}
+		for _, worker := range r.subscriptions[identity.FoldName(n.Name)] {
+			shown := slices.ContainsFunc(n.Detail.GetProgress(), func(p *v1.Progress) bool { return p.GetName() == worker })
+			if !shown && n.Detail.NodeStatus != nil {
+				doubt(fmt.Sprintf("the subscription %s/%s", n.Name, worker), "it has not run since its receiver started")
 			}
 		}
 	}
