@@ -34,6 +34,7 @@ func newClusterIn(t *testing.T, cores int, format stream.Format) *cluster {
 	for i := range cores {
 		c.disks[i].Replace(dataDir, nil)
 		c.must(store.FormatIn(format, c.disks[i], dataDir, store.Identity{Cluster: c.authority.Core(0).Cluster(), Cores: cores, Core: record.Core(i)}, 0))
+		c.founding = true
 		c.start(i)
 	}
 	return c

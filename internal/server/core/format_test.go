@@ -27,6 +27,7 @@ func TestNothingIsServedInFormat5AndAnOlderNodeHaltsTheRoll(t *testing.T) {
 			id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
 			c.must(store.FormatIn(stream.Format5, c.disks[i], dataDir, id, 0))
 		}
+		c.founding = true
 		var upgraded atomic.Bool
 		c.start(0)
 		c.cores[0].Describe(func(s *v1.NodeStatus) {
