@@ -135,6 +135,7 @@ func TestADepotVouchesForWhatItGaveAReaderThatStoresNoProof(t *testing.T) {
 		stored := c.advance()
 		c.awaitCommand(depot, stored.Index-1)
 		c.restoreAndGoOn(backup)
+		c.awaitEpoch(depot, c.cores[0].Status().GetEpoch())
 		c.awaitCommand(depot, stored.Index)
 		_, err := c.readByJSON(depot)(tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
 		if undo, told := errors.AsType[*tidewater.EpochError](err); !told || undo.FirstIndex != 2 {
