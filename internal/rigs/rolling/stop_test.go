@@ -100,6 +100,8 @@ func finalizeBesideOldPrograms(t *testing.T, u upgrade) {
 	if u.format == uint32(stream.Latest) {
 		c.embeddedReceiverStops(c.Nodes[oldReceiver].Name)
 	}
+	// Two processes without ids have shared that name, which from format 7 on makes their receiver unhealthy.
+	c.succeeds(c.newer, "retire", "--dir", c.Dir, "receiver-1/billing")
 	c.restart(oldCore, c.newer)
 	c.roll(c.newer, oldReceiver)
 	c.allDeliver("before\nafter\n", c.newer)
