@@ -76,6 +76,7 @@ func startCluster(t *testing.T, u upgrade, cores, receivers int, coreFlags ...st
 	t.Cleanup(c.Stop)
 	c.administrator.Credentials, err = identity.Load(c.credentials(devcluster.Operator))
 	c.must(err)
+	c.must(c.Ready(ctx))
 	c.awaitHealth()
 	return c
 }

@@ -169,8 +169,8 @@ func restoreToEitherFormat(t *testing.T, u upgrade) {
 		c.must(os.RemoveAll(core.DataDir))
 		c.succeeds(c.newer, "restore", "--from", c.archive(), "--until-index", to.index, "--data-dir", core.DataDir,
 			"--credentials", c.credentials(core.Name))
-		c.restart(0, to.program)
-		c.succeeds(to.program, "found", "--dir", c.Dir)
+		c.restart(0, c.newer)
+		c.succeeds(c.newer, "found", "--dir", c.Dir)
 		c.roll(to.program)
 		c.succeeds(to.program, "submit", "--dir", c.Dir, "restored")
 		c.allDeliver(to.commands+"restored\n", to.program)
