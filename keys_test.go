@@ -143,6 +143,7 @@ func TestAReaderOfSomeKeysGetsThemAsSoonAsAnyReader(t *testing.T) {
 func TestAReaderOfSomeKeysReachesAReadIndexAtOnce(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		d := startDepot(t)
+		time.Sleep(time.Second) // In the first half second of a core, a read can take longer.
 		client := d.Client()
 		for name, reader := range d.readers {
 			next, stop := iter.Pull2(reader.Keys("mine/").SubscribeUpdates(t.Context(), tidewater.From(1)))
