@@ -12,7 +12,7 @@ import (
 )
 
 // newMark has newText in a new archive, and is then emptied, since a writer needs no right to delete. It has a dot, so
-// that v0.4.0 takes a store with nothing else for an empty one.
+// a store with nothing else counts as empty.
 const newMark, newText = ".new", "This archive has no blocks yet.\n"
 
 // openOrEmpty is Open, but takes a store without epochs too.

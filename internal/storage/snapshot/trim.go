@@ -60,13 +60,9 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	return min(oldest.FirstIndex, max(k.state().TrimPoint(), 1)), err
 }
 
-// decideTrim first refuses what the facts would wrongly grant.
+// decideTrim first checks for lost snapshots, of which the facts know nothing.
 func (k *Keeper) decideTrim(ctx context.Context, motion facts.Trim) error {
-	state := k.state()
-	if len(state.Archives) > 0 && state.FormatInForce() < stream.Format6 {
-		return errors.New("nothing was trimmed: beside a registered archive, a trim needs format 6 or later; run 'tidewater finalize'")
-	}
-	if floor, lost := floorOfLost(state, k.finder(ctx)); motion.Before > floor && !motion.PastSnapshot {
+	if floor, lost := floorOfLost(k.state(), k.finder(ctx)); motion.Before > floor && !motion.PastSnapshot {
 		return facts.Verdict{Refusal: facts.Needed, Text: fmt.Sprintf("nothing was trimmed: in %s no core has a good copy of the snapshot at index %d, or none that answers, "+
 			"and new depots need the log from index %d; publish it again or a newer one, or add --past-snapshot", facts.LineName(lost.Application), lost.Index, floor)}.Err()
 	}

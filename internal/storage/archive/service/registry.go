@@ -110,9 +110,6 @@ func (s *Service) CancelTrim(ctx context.Context, _ *connect.Request[v1.CancelTr
 // NoteCopies implements ArchiveService.
 func (s *Service) NoteCopies(ctx context.Context, r *connect.Request[v1.NoteCopiesRequest],
 ) (*connect.Response[v1.NoteCopiesResponse], error) {
-	if s.core.Log.Last().Format < stream.Format6 {
-		return nil, toConnect(errors.New("this core's log holds no snapshots for archives"))
-	}
 	return respond(&v1.NoteCopiesResponse{}, s.decide(ctx, facts.NoteCopies{ID: r.Msg.GetId(), Numbers: r.Msg.GetNumbers()}))
 }
 
