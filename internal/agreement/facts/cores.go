@@ -83,7 +83,7 @@ func (c *Cores) Holds(place record.Core, ticket uint64) bool {
 func (c Cores) With(spares record.Spares) Cores {
 	for place, spare := range spares {
 		seat := &c.Seats[place]
-		if seat.Role != "" && spare.Replaces(seat.Ticket, seat.Since) {
+		if seat.Role != "" && spare.Replaces(seat.Ticket, seat.Since) && !spare.Lost() {
 			seat.Address, seat.Since = spare.Address, spare.Since
 		}
 	}
@@ -123,6 +123,18 @@ func (r Reseat) apply(s *State, block stream.Header) Verdict {
 	}
 	s.Cores = r.Cores
 	return Verdict{}
+}
+
+// ReseatIn returns the Reseat that a batch is.
+func ReseatIn(batch []byte) (motion Reseat, ok bool) {
+	entry, _ := MotionIn(batch)
+	r := codec.NewReader(entry.Data)
+	r.Fixed()
+	if string(r.Bytes()) != reseatKind {
+		return motion, false
+	}
+	err := decode(r.Rest(), &motion)
+	return motion, err == nil
 }
 
 // Reseats reports whether a batch is a Reseat.

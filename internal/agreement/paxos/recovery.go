@@ -50,7 +50,7 @@ func (n *Node) judge(cores Set) Recovery {
 		r.Witnesses = roles.witnesses
 		r.SureSuffice = r.SureSuffice || r.Witnesses&^r.Sure == 0
 	}
-	r.Enough = r.SureSuffice || cores == n.view.Others() && (r.Whole&roles.members()).Len() >= roles.majority()
+	r.Enough = r.SureSuffice || cores == n.othersAsked() && (r.Whole&roles.members()).Len() >= roles.majority()
 	return r
 }
 
@@ -104,7 +104,7 @@ func (n *Node) recover() {
 		return
 	}
 	absorbed := n.absorbed(n.answered())
-	if !n.judge(absorbed).Enough {
+	if !n.judge(absorbed).Enough || n.me.Gapped() {
 		return
 	}
 	if n.recovery.learnedBefore == 0 {

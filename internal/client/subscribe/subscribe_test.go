@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/dissemination/relay/relaytest"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
@@ -21,75 +22,6 @@ import (
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/stream"
 )
-
-func TestAdmitsAcrossBlackouts(t *testing.T) {
-	// Epoch 20 had blackouts before index 10 and before index 30, and is restored as 70 from a backup that ends at 39.
-	founded, restored := stream.Epoch{Number: 20, FirstIndex: 1}, stream.Epoch{Number: 70, Parent: 20, FirstIndex: 40}
-	first := stream.Branch{Number: 30, FirstIndex: 10, FirstBlock: 5}
-	second := stream.Branch{Number: 50, Parent: 30, FirstIndex: 30, FirstBlock: 9}
-	for _, c := range []struct {
-		why          string
-		index, epoch uint64
-		history      stream.Epoch
-		branch       stream.Branch
-		admit        bool
-		parts        uint64 // the error's FirstIndex
-	}{
-		{"up to a blackout", 10, 20, founded, first, true, 0},
-		{"past a copy that was put back", 11, 20, founded, first, false, 10},
-		{"after a blackout", 11, 30, founded, first, true, 0},
-		{"ahead of the node", 31, 50, founded, first, false, 0},
-		{"two blackouts ago, for the block to tell", 11, 20, founded, second, true, 0},
-		{"in another copy's branch, before the second", 11, 40, founded, second, false, 1},
-		{"up to the second", 30, 30, founded, second, true, 0},
-		{"past the second", 31, 30, founded, second, false, 30},
-		{"in another copy's branch", 31, 40, founded, second, false, 1},
-		{"in a branch that began earlier elsewhere", 30, 50, founded, second, false, 1},
-		{"in another history", 5, 19, founded, second, false, 1},
-		{"in the first release's epoch", 11, 1, stream.Epoch{Number: 1, FirstIndex: 1}, first, false, 10},
-		{"in a backup's first stretch", 5, 20, restored, stream.Branch{}, true, 0},
-		{"in a backup's first branch", 11, 30, restored, first, true, 0},
-		{"undone before the backup", 11, 20, restored, first, false, 10},
-		{"at a backup's end", 40, 50, restored, second, true, 0},
-		{"past a backup's end", 41, 50, restored, second, false, 40},
-		{"after a restore", 35, 70, restored, second, true, 0},
-	} {
-		admit, err := subscribe.Position{Index: c.index, Epoch: c.epoch}.Admits(c.history, c.branch)
-		var parts uint64
-		if e, ok := errors.AsType[*subscribe.EpochError](err); ok {
-			parts = e.FirstIndex
-		}
-		if admit != c.admit || parts != c.parts {
-			t.Errorf("%s: got %v, %v", c.why, admit, err)
-		}
-	}
-}
-
-func TestAdmits(t *testing.T) {
-	restored := stream.Epoch{Number: 3, Parent: 2, FirstIndex: 10}
-	for _, c := range []struct {
-		at    subscribe.Position
-		admit bool
-		parts uint64 // the error's FirstIndex
-	}{
-		{subscribe.Position{Index: 99}, true, 0},
-		{subscribe.Position{Index: 99, Epoch: 3}, true, 0},
-		{subscribe.Position{Index: 99, Epoch: 4}, false, 0},
-		{subscribe.Position{Index: 10, Epoch: 2}, true, 0},
-		{subscribe.Position{Index: 11, Epoch: 2}, false, 10},
-		{subscribe.Position{Index: 2, Epoch: 1}, false, 1},
-		{subscribe.Position{Index: 1, Epoch: 1}, true, 0},
-	} {
-		admit, err := c.at.Admits(restored, stream.Branch{})
-		var parts uint64
-		if e, ok := errors.AsType[*subscribe.EpochError](err); ok {
-			parts = e.FirstIndex
-		}
-		if admit != c.admit || parts != c.parts {
-			t.Errorf("%+v: got %v, %v", c.at, admit, err)
-		}
-	}
-}
 
 // fixed is a Source that answers every question with one block.
 type fixed struct{ block *stream.Signed }
@@ -100,6 +32,23 @@ func (f fixed) Block(context.Context, subscribe.Position) (*stream.Signed, error
 	return f.block, nil
 }
 
+// fixedNodes has a node for each block, which gives that to every reader.
+func fixedNodes(t *testing.T, cluster *identitytest.Cluster, core *identity.Credentials, blocks ...*stream.Signed) *subscribe.Remote {
+	app := cluster.Credentials(identity.Client, "app")
+	remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, nil, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
+	for _, block := range blocks {
+		n, err := node.New(node.Config{Credentials: core, Listen: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(n.Close)
+		subscribe.Handler{Source: fixed{block}, Progress: progress.NewBoard()}.Mount(n)
+		n.Serve()
+		remote.URLs = append(remote.URLs, "https://"+n.Address())
+	}
+	return remote
+}
+
 func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
 	cluster := identitytest.New(t, 1)
 	core := cluster.Core(0)
@@ -108,24 +57,35 @@ func TestRemotePassesOverANodeThatInventsBlocks(t *testing.T) {
 	})
 	invented := *genuine
 	invented.Body = stream.AppendEntry(nil, stream.Entry{Data: []byte("shut")})
-	app := cluster.Credentials(identity.Client, "app")
-	remote := &subscribe.Remote{HTTP: transport.HTTPClient(app, nil, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
-	for _, block := range []*stream.Signed{&invented, genuine} {
-		n, err := node.New(node.Config{Credentials: core, Listen: "127.0.0.1:0"})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer n.Close()
-		subscribe.Handler{Source: fixed{block}, Progress: progress.NewBoard()}.Mount(n)
-		n.Serve()
-		remote.URLs = append(remote.URLs, "https://"+n.Address())
-	}
+	remote := fixedNodes(t, cluster, core, &invented, genuine)
 	s, err := subscribe.Open(remote, subscribe.Position{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer s.Close()
 	if run, err := s.Next(t.Context()); err != nil || !strings.HasSuffix(string(run.Body), "open") {
+		t.Errorf("got %+v, %v", run.Signed, err)
+	}
+}
+
+func TestAReaderFromAReadIndexPassesOverANodeFromBeforeARollback(t *testing.T) {
+	cluster, epoch := identitytest.New(t, 1), stream.Epoch{Number: 20 << 20, FirstIndex: 1}
+	core := cluster.Core(0)
+	second := func(branch stream.Branch, data string) *stream.Signed {
+		return stream.Sign(core.StreamSigner(), epoch, stream.Block{
+			Header: stream.Header{Number: 2, FirstIndex: 2, Count: 1, Branch: branch}, Body: stream.AppendEntry(nil, stream.Entry{Data: []byte(data)}),
+		})
+	}
+	rolledBack := history.Lineage{Epoch: epoch, Branch: stream.Branch{Number: 30 << 20, FirstIndex: 2, FirstBlock: 2}}
+	present := rolledBack.Present(2, stream.Format7)
+	remote := fixedNodes(t, cluster, core, second(stream.Branch{}, "undone"), second(rolledBack.Branch, "new"))
+	remote.ReadPresent = func(context.Context) (history.Present, error) { return present, nil }
+	s, err := subscribe.Open(remote, present.Position)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if run, err := s.Next(t.Context()); err != nil || !strings.HasSuffix(string(run.Body), "new") {
 		t.Errorf("got %+v, %v", run.Signed, err)
 	}
 }
