@@ -130,7 +130,7 @@ func (k *Keeper) applyTrim() error {
 // retain takes the next step that the retentions call for.
 func (k *Keeper) retain(ctx context.Context) {
 	survey := k.Survey()
-	// A core that refills proposes nothing, nor does one of v0.4.0. So the leader acts for those, once they are low.
+	// A core that refills proposes nothing. So the leader acts for it, once it is low.
 	survey.Tight = k.Tight != nil && (k.Tight() && k.Away() == "" || survey.Leading && survey.AnyLow)
 	staleErr := k.Log.EndStaleSegment(survey.Keeps[survey.Self].Retention.Age, k.Tasks.Now())
 	plan, err := survey.Plan(k.Log, k.state(), Floor(k.finder(ctx)))
