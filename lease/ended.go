@@ -23,8 +23,10 @@ const (
 	// keptFor is how long after its id's date an attempt is remembered, and how long a line is that nobody asks in.
 	// Format 6 rests on it too.
 	keptFor = 24 * time.Hour
-	// maxAhead is how far an id's date may be ahead of the cores' time. To forget a later one would refuse sound ids for long.
-	maxAhead = time.Hour
+	// maxAhead is how far an id's date may be ahead of the cores' time, unless fewer than maxEarly such attempts have ended.
+	// To forget one of those would refuse every caller whose clock is right, so they must never fill the table.
+	maxAhead = time.Minute
+	maxEarly = MaxEnded / 2
 	// ownIDPrefix starts an id that no other Client knows. Its requests keep their order, so none repeats it late.
 	ownIDPrefix = "tidewater/"
 )
@@ -51,13 +53,6 @@ func dateOf(id string) int64 {
 	return ms
 }
 
-func checkDate(id string, wall time.Time) error {
-	if date := time.UnixMilli(dateOf(id)); date.After(wall.Add(maxAhead)) {
-		return fmt.Errorf("%w: the id is dated %s, over an hour ahead of the cores: check the caller's clock", ErrInvalid, date.UTC().Format(time.RFC3339))
-	}
-	return nil
-}
-
 func digestOf(name, id string) uint64 {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(name), name, id))
 	return binary.LittleEndian.Uint64(sum[:])
@@ -78,7 +73,7 @@ func (t *Table) admit(r request, e *entry, wall time.Time) error {
 	case t.ended6.Expired.count()[digestOf(r.Name, r.ID)] > 0:
 		return errAttemptEnded
 	}
-	return cmp.Or(checkDate(r.ID, wall), t.ended.check(r.Name, r.ID))
+	return cmp.Or(t.ended.check(r.Name, r.ID), t.ended.checkRoom(r.ID, wall))
 }
 
 // ended are the attempts that have. Those whose ids have no date are all equally old, so they are kept apart.
@@ -124,6 +119,20 @@ func (e *ended) check(name, id string) error {
 		return errUndated
 	}
 	return errTooOld
+}
+
+// checkRoom refuses an id from the future, if those have used up their share of the table.
+func (e *ended) checkRoom(id string, wall time.Time) error {
+	date, limit := dateOf(id), wall.Add(maxAhead).UnixMilli()
+	if date <= limit {
+		return nil
+	}
+	timely, _ := slices.BinarySearchFunc(e.Dated.List, ending{Date: limit + 1}, ending.compare)
+	if len(e.Dated.List)-timely < maxEarly {
+		return nil
+	}
+	return fmt.Errorf("%w: the id is dated %s, over a minute ahead of the cores: check the caller's clock",
+		ErrInvalid, time.UnixMilli(date).UTC().Format(time.RFC3339))
 }
 
 func (e *ended) add(name, id string) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
 
@@ -32,7 +33,6 @@ func TestForgettingAnAttemptRefusesIt(t *testing.T) {
 		"after its lease":      {{0, wait("x"), nil}, {1000, wait("x"), lease.ErrEnded}, {9 * day, wait("x"), lease.ErrEnded}},
 		"but no other kind":    {{0, withdraw(dated(0, 1)), nil}, {2 * day, wait("x"), nil}},
 		"but none that waits":  {{0, long, nil}, {0, wait(dated(0, 1)), errHeld}, {5, withdraw(dated(5, 1)), nil}, {2 * day, wait(dated(0, 1)), nil}},
-		"and none from afar":   {{0, wait(dated(hour+1, 1)), lease.ErrInvalid}, {0, withdraw(dated(hour+1, 1)), lease.ErrInvalid}},
 		"but for a fast clock": {{0, wait(dated(hour, 1)), nil}},
 	} {
 		table := new(lease.Table)
@@ -59,12 +59,8 @@ func TestAFullTableRefusesWhatItForgets(t *testing.T) {
 		"dated":   {at(0).UnixMilli(), dated(0, 1), "x", lease.ErrEnded},
 		"undated": {0, "x", dated(0, 1), lease.ErrInvalid},
 	} {
-		text := fmt.Appendf(nil, `{"format7":true,"leases":[],"ended":{%q:{"attempts":[{"date":%d,"id":0}`, kind, c.date)
-		for i := 1; i < lease.MaxEnded; i++ {
-			text = fmt.Appendf(text, `,{"date":%d,"id":%d}`, c.date, i)
-		}
-		table := new(lease.Table)
-		if err := errors.Join(table.UnmarshalJSON(append(text, "]}}}"...)), apply7(table, 0, withdraw(c.ended))); err != nil {
+		table := full(t, kind, c.date, lease.MaxEnded)
+		if err := apply7(table, 0, withdraw(c.ended)); err != nil {
 			t.Fatal(err)
 		}
 		if saved, _ := table.MarshalJSON(); len(saved) > 200 {
@@ -105,4 +101,53 @@ func TestNoCallerChoosesAnIDThatTheTableWouldNotRemember(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+// full returns a table that remembers so many ended attempts of a kind, all of one date.
+func full(t *testing.T, kind string, date int64, count int) *lease.Table {
+	text := fmt.Appendf(nil, `{"format7":true,"leases":[],"ended":{%q:{"attempts":[{"date":%d,"id":0}`, kind, date)
+	for i := 1; i < count; i++ {
+		text = fmt.Appendf(text, `,{"date":%d,"id":%d}`, date, i)
+	}
+	table := new(lease.Table)
+	if err := table.UnmarshalJSON(append(text, "]}}}"...)); err != nil {
+		t.Fatal(err)
+	}
+	return table
+}
+
+// One in 64 ids of random bytes, written as a GUID, looks like a UUID of version 7 from the far future.
+func TestAnIDFromTheFutureIsGrantedOnce(t *testing.T) {
+	const id = "7cc2a1f4-5c1e-7b3a-9d42-6f0e8a71c2b5"
+	table := new(lease.Table)
+	for _, s := range []step{{0, wait(id), nil}, {0, withdraw(id), nil}, {1, wait(id), lease.ErrEnded}, {9 * day, wait(id), lease.ErrEnded}} {
+		if got := apply7(table, s.ms, s.data); !errors.Is(got, s.want) {
+			t.Errorf("%s: got %v, want %v", s.data, got, s.want)
+		}
+	}
+}
+
+// To forget an id from the future would refuse all of the present, so those get only half of the table.
+func TestAFastClockHasNoOtherCallerRefused(t *testing.T) {
+	const ahead = hour / 2
+	table := full(t, "dated", at(ahead).UnixMilli(), lease.MaxEnded/2-1)
+	if err := apply7(table, 0, withdraw(dated(ahead, 0))); err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range []step{
+		{0, wait(dated(ahead, 1)), lease.ErrInvalid}, {0, withdraw(dated(ahead, 1)), lease.ErrInvalid}, {0, wait(dated(ahead, 0)), lease.ErrEnded},
+		{0, wait(dated(0, 1)), nil}, {hour / 60, wait(dated(2*hour/60, 1)), nil}, {ahead, wait(dated(2*ahead, 1)), nil},
+	} {
+		if got := apply7(table, s.ms, s.data); !errors.Is(got, s.want) {
+			t.Errorf("%s: got %v, want %v", s.data, got, s.want)
+		}
+	}
+}
+
+func TestAFreshIDOfAnyFormIsGranted(t *testing.T) {
+	table := full(t, "undated", 0, lease.MaxEnded)
+	if err := apply7(table, 0, withdraw("the last")); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Always(t, "Ids of lease attempts that are no UUIDs of version 7 stop working for good", apply7(table, 0, wait("fresh")))
 }

@@ -53,6 +53,13 @@ func (e *entry) attend(r request) {
 	}
 }
 
+// mayLeave reports whether a waiter's word counts that its call has ended. That of one who has not asked since the name
+// is free may have waited out an outage, with the repeat right behind it. If none follows, the roll call finds that out.
+func (e *entry) mayLeave(id string) bool {
+	w := e.byID[id]
+	return w != nil && (e.held() || w.Heard)
+}
+
 // moveUp follows each request that changes the line. It drops those at the front who have missed their turn.
 func (e *entry) moveUp(at time.Time) {
 	if e.held() {

@@ -277,3 +277,21 @@ func TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter(t *testing.T) {
 		}
 	})
 }
+
+// The first waiter's call ends in the outage, and so does the lease. Its word of that is committed before its repeat.
+func TestAnOutageKeepsThePlaceOfAWaiterWhoRepeatsShortCalls(t *testing.T) {
+	const over = 10_000
+	table := new(lease.Table)
+	for _, id := range []string{"holder", "first", "second"} {
+		_ = apply7(table, 0, wait(id)) // the last request shows that the line has formed
+	}
+	if err := apply7(table, over, `{"lease":"leave","name":"a","id":"first"}`); err != nil {
+		t.Fatal(err)
+	}
+	if apply7(table, over, wait("second")) == nil {
+		t.Error("the second waiter has passed the first")
+	}
+	if err := apply7(table, over, wait("first")); err != nil {
+		t.Errorf("the first waiter got %v", err)
+	}
+}

@@ -191,7 +191,7 @@ func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
 
 func (t *Table) withdraw(r request, e *entry, command tidewater.Command) error {
 	if !e.knows(r.ID) {
-		if err := checkDate(r.ID, command.Time); err != nil {
+		if err := t.ended.checkRoom(r.ID, command.Time); err != nil {
 			return err
 		}
 	}
@@ -211,7 +211,7 @@ func (t *Table) withdraw(r request, e *entry, command tidewater.Command) error {
 }
 
 func (t *Table) leave(r request, e *entry, command tidewater.Command) {
-	if e == nil || e.byID[r.ID] == nil {
+	if e == nil || !e.mayLeave(r.ID) {
 		return
 	}
 	e.byID[r.ID].Away = true
