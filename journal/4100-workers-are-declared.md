@@ -40,7 +40,7 @@ A caller in JSON counts only once it has been given a command. In an outage such
 ## What failed on the way
 
 - **A retirement that asks nobody** was 107 lines shorter. But a retirement now excuses, so a depot that died within 2 s of one was passed for good. The core asks again, for names only.
-- **No place at all for guests.** A worker that had never reached its first address was then passed by `await` and the retention while it ran, stuck, at its standby. It now counts there while it reads, and is never adopted.
+- **No place at all for guests.** A worker that had never reached its first address was then passed by `await` and the retention while it ran, stuck, at its standby. It now counts there while it lacks the index, and is never adopted.
 - **Recording each new worker at once** made 113 motions for 200 depots, against 35. The roster's rest of 2 s is now cut short only while somebody awaits.
 - **A shared worker failed `status --check` at once.** The rolling test then waited for ever, as an operator's script would. It fails that check only from format 7 on.
 
@@ -51,7 +51,7 @@ the name, so a new client accepts it only with `--declared`. A new core takes an
 
 ## Numbers
 
-`BenchmarkReport` takes the same time with 1 worker and with 100. Beside 100 workers with 20 keys each, another reader was at most 0.6 s behind, on four busy processors.
+`BenchmarkReport` takes 372 ns with 1 worker and 366 ns with 100. Beside 100 workers with 20 keys each, another reader was at most 0.1 s behind if they had ids, and 0.6 s in a busier run without. Each is one run, on four shared processors.
 
 **Given up.** Two processes without ids that never overlap, or give one instance, may pass for one. A worker that ends before any node has declared it is not missed.
 A node has room for 128 workers, where one name could have 512. Names at cores are no longer handed back after a restore; the cores were `unknown` until vouched for in any case.

@@ -1151,7 +1151,7 @@ type Standing struct {
 	// Whether calls under one instance, or none, have lately overlapped. They may be those of two processes.
 	Anonymous bool `protobuf:"varint,13,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
 	// Whether a worker runs that the receiver does not ask the cores to record: it has no room, was just retired,
-	// or is a guest that its own node has not answered.
+	// or is a guest that lacks the index, and that its own node has not answered.
 	Unlisted bool `protobuf:"varint,14,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`

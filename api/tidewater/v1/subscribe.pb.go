@@ -646,7 +646,7 @@ type Subscriber struct {
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
-	// Set by a guest until its own node has answered it. While it reads here, this node then answers Await with a no.
+	// Set by a guest until its own node has answered it. While it reads here, Await and a retention then wait for it here.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
 	// It is ignored. Programs for v0.5.0 send it.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`

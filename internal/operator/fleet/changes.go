@@ -18,13 +18,22 @@ import (
 type draft struct {
 	roster  facts.Roster
 	changes generations
+	// added has, by node, the changes' keys that the roster lacks.
+	added map[string][]string
 }
 
 func (d draft) of(key string) facts.Generation { return max(d.roster.Of(key), d.changes[key]) }
 
+func (d draft) set(key string, g facts.Generation) {
+	if node, _, _ := strings.Cut(key, "/"); d.of(key) == 0 {
+		d.added[node] = append(d.added[node], key)
+	}
+	d.changes[key] = g
+}
+
 func (d draft) expect(key string) {
 	if !d.of(key).Expected() {
-		d.changes[key] = d.of(key) + 1
+		d.set(key, d.of(key)+1)
 	}
 }
 
@@ -34,11 +43,7 @@ func (d draft) under(key string) (keys []string) {
 	for worker := range d.roster[node].Subscriptions {
 		keys = append(keys, node+"/"+worker)
 	}
-	for other := range d.changes {
-		if d.roster.Of(other) == 0 && strings.HasPrefix(other, key+"/") {
-			keys = append(keys, other)
-		}
-	}
+	keys = append(keys, d.added[node]...)
 	return slices.DeleteFunc(keys, func(other string) bool { return !strings.HasPrefix(other, key+"/") || !d.of(other).Expected() })
 }
 
@@ -46,7 +51,7 @@ func (d draft) under(key string) (keys []string) {
 func (d draft) retire(key string) {
 	for _, key := range append(d.under(key), key) {
 		if !d.of(key).Retired() {
-			d.changes[key] = (d.of(key) | 1) + 1
+			d.set(key, (d.of(key)|1)+1)
 		}
 	}
 }
@@ -63,9 +68,11 @@ func (d draft) knows(name string) bool {
 
 // changes returns the generations that a request comes to, or the first slip in a name.
 func (v *View) changes(r *v1.ChangeRosterRequest) (generations, error) {
-	d := draft{roster: v.roster()}
+	d := draft{roster: v.roster(), changes: generations{}, added: map[string][]string{}}
 	v.mu.Lock()
-	d.changes = v.unrecorded(d.roster) // which may be retired too
+	for key, g := range v.unrecorded(d.roster) { // which may be retired too
+		d.set(key, g)
+	}
 	v.mu.Unlock()
 	for _, name := range r.GetExpect() {
 		if err := v.draftExpect(d, name); err != nil {

@@ -121,8 +121,10 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
-	// The end of a call shows that the caller was there, unless it comes when the node gives up a silent machine.
-	if silence := now - r.heardAt; r.worker != nil && !r.isInside() && (silence < givenUpAfter || silence > 2*givenUpAfter) {
+	// A node ends a call with a page, or when it gives up a silent machine. Any other end shows that the caller was there.
+	silence := now - r.heardAt
+	byNode := r.answered || (silence >= givenUpAfter && silence <= 2*givenUpAfter)
+	if r.worker != nil && !r.isInside() && !byNode {
 		r.worker.noteEnd(now, r)
 	}
 	r.open--

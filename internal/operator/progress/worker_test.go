@@ -41,7 +41,7 @@ func TestWorkersWithIDsMatchAModel(t *testing.T) {
 				for _, index := range at {
 					slowest = min(slowest, index)
 				}
-				s := r.Standing("app")
+				s := r.Standing("app", 1)
 				if errors.Is(err, ErrReplaced) != (latest[who.Worker] != who) || s.GetNextIndex() != slowest || len(s.GetHolders()) != len(at) || s.GetProcesses() != 1 {
 					r.t.Fatalf("seed %d: %+v gets %v, the workers are at %v, and the standing is %v", seed, who, err, at, s)
 				}
@@ -103,11 +103,25 @@ func TestAStuckProcessThatEndsBesideAnotherIsMissedButADeadMachineIsNot(t *testi
 	}
 }
 
+func TestAPageThatGoesToAnEndedProcessSharesNothing(t *testing.T) {
+	run(t, func(r *rig) {
+		first := r.open(Subscriber{Name: "app", Holder: "ada", Instance: 1}, Position{Index: 1})
+		take(first, 1)
+		take(r.open(Subscriber{Name: "app", Holder: "ada", Instance: 2}, Position{Index: 1}), 1)
+		time.Sleep(2 * time.Second) // A proxy keeps the call open.
+		first.Answered()
+		first.Close()
+		if roll := r.Rolls()["app"]; roll.Shared() {
+			t.Errorf("the roll is %+v", roll)
+		}
+	})
+}
+
 func TestOtherCredentialsEndNoWorker(t *testing.T) {
 	run(t, func(r *rig) {
 		own := r.open(Subscriber{Name: "app", Worker: "w", Holder: "ada", Instance: 1}, Position{Index: 1})
 		r.open(Subscriber{Name: "app", Worker: "w", Holder: "bob", Instance: 2}, Position{Index: 9})
-		if s := r.Standing("app"); own.Replaced().Err() != nil || s.GetNextIndex() != 1 {
+		if s := r.Standing("app", 1); own.Replaced().Err() != nil || s.GetNextIndex() != 1 {
 			t.Errorf("the worker's process ends with %v, and the standing is %v", own.Replaced().Err(), s)
 		}
 	})
