@@ -31,7 +31,7 @@ const (
 )
 
 // ErrReplaced ends a subscription whose worker has a later process.
-var ErrReplaced = errors.New("tidewater: a later process has taken over this worker's id at its depot; " +
+var ErrReplaced = errors.New("a later process has taken over this worker's id at its depot; " +
 	"stop this one, or give each worker an id of its own")
 
 // worker is the board's record of one. The board's mutex guards it.
