@@ -40,9 +40,8 @@ type Command struct {
 	// it leaves out time that no core ran through. It is zero for a command from a log
 	// of format 1 or 2, and starts from the last Time of such a log.
 	LeaseTime time.Time
-	// Restores is how often the cluster had been restored from a backup when it ordered the command. It is
+	// Restores is 0 until the cluster is restored from a backup, and rises at each restore. It is no count. It is
 	// the same at every receiver. Where it rises, commands and lease time that others have seen may be missing.
-	// A restore counts once the authority has signed it, even if it is then given up.
 	Restores uint64
 	// Proof is that of the position after it.
 	Proof string

@@ -72,6 +72,7 @@ func (c *runCommand) record(ctx context.Context, dir string) ([]*history.History
 		}
 	}
 	cluster.start(cluster.nodes()...)
+	cluster.found(ctx, cluster.firstProgram())
 	n.load, err = startWorkload(ctx, c.loadFlags, cluster.target())
 	if err != nil {
 		return nil, fmt.Errorf("%w %v", err, cluster.troubles)

@@ -646,7 +646,7 @@ type Subscriber struct {
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
-	// Set by a guest until its own node has answered it. While it reads here, this node then answers Await with a no.
+	// Set by a guest until its own node has answered it. While it reads here, Await and a retention then wait for it here.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
 	// It is ignored. Programs for v0.5.0 send it.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
@@ -1072,7 +1072,7 @@ type Command struct {
 	LeaseTimeUs uint64 `protobuf:"varint,6,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	// Only in a ReadResponse, and only if it is not the response's own.
 	Proof string `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
-	// How often the cluster had been restored when it ordered the command. Where that rises,
+	// 0 until the cluster is restored, and higher after each restore. It is no count. Where it rises,
 	// commands and lease time that others have seen may be missing.
 	Restores uint64 `protobuf:"varint,8,opt,name=restores,proto3" json:"restores,omitempty"`
 	// The key that it was submitted under, if any.

@@ -100,6 +100,8 @@ func finalizeBesideOldPrograms(t *testing.T, u upgrade) {
 	if u.format == uint32(stream.Latest) {
 		c.embeddedReceiverStops(c.Nodes[oldReceiver].Name)
 	}
+	// Two processes without ids have shared that name, which from format 7 on makes their receiver unhealthy.
+	c.succeeds(c.newer, "retire", "--dir", c.Dir, "receiver-1/billing")
 	c.restart(oldCore, c.newer)
 	c.roll(c.newer, oldReceiver)
 	c.allDeliver("before\nafter\n", c.newer)
@@ -167,6 +169,8 @@ func restoreToEitherFormat(t *testing.T, u upgrade) {
 		c.must(os.RemoveAll(core.DataDir))
 		c.succeeds(c.newer, "restore", "--from", c.archive(), "--until-index", to.index, "--data-dir", core.DataDir,
 			"--credentials", c.credentials(core.Name))
+		c.restart(0, c.newer)
+		c.succeeds(c.newer, "found", "--dir", c.Dir)
 		c.roll(to.program)
 		c.succeeds(to.program, "submit", "--dir", c.Dir, "restored")
 		c.allDeliver(to.commands+"restored\n", to.program)
