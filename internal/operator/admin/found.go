@@ -102,7 +102,8 @@ func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patie
 func (f *founder) isDone(obstacle error, late bool) bool {
 	served := f.served()
 	if f.handed.Stage != record.Blank {
-		return served.Epoch.Number >= f.handed.Epoch.Number
+		told := f.client.Credentials.History() // which finish passes on
+		return min(served.Epoch.Number, told.Epoch.Number) >= f.handed.Epoch.Number
 	}
 	// A silent core may be one that is about to wait.
 	return served.Stage == record.Founded && errors.Is(obstacle, record.ErrNoDraft) && (late || len(f.unreachable()) == 0)
@@ -294,7 +295,7 @@ func (f *founder) finish(ctx context.Context) (_ Founded, err error) {
 		}
 	}
 	past, err := f.folder.past()
-	if past.Replaces(result.Epoch) || history.Manifest.Rank > 0 && history.Epoch != result.Epoch {
+	if past.Replaces(result.Epoch) || history.Epoch.Number > result.Epoch.Number {
 		return result, errors.New("the authority has begun a later history than the one that these cores serve, and they stop for good once any node tells of it. " +
 			"To keep their commands, restore every core from one of them. Otherwise bring back the later history's disks, or restore its backup")
 	}
