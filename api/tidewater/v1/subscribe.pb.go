@@ -1072,7 +1072,7 @@ type Command struct {
 	LeaseTimeUs uint64 `protobuf:"varint,6,opt,name=lease_time_us,json=leaseTimeUs,proto3" json:"lease_time_us,omitempty"`
 	// Only in a ReadResponse, and only if it is not the response's own.
 	Proof string `protobuf:"bytes,7,opt,name=proof,proto3" json:"proof,omitempty"`
-	// How often the cluster had been restored when it ordered the command. Where that rises,
+	// 0 until the cluster is restored, and higher after each restore. It is no count. Where it rises,
 	// commands and lease time that others have seen may be missing.
 	Restores uint64 `protobuf:"varint,8,opt,name=restores,proto3" json:"restores,omitempty"`
 	// The key that it was submitted under, if any.
