@@ -36,7 +36,7 @@ func (w *world) foundOnce() {
 	for _, c := range w.cores {
 		if p := c.process; p != nil && p.pauses == 0 && !c.gone {
 			offer := p.node.Offer(stream.TimeOf(w.drawnAt))
-			offer.Name = offer.Cores[c.id].Name
+			offer.Name = w.list().Seats[c.id].Name
 			offers, met = append(offers, offer), append(met, p)
 		}
 	}
