@@ -108,3 +108,13 @@ func TestABackupOfAFolderWithAGapAsksAndRemembersWhy(t *testing.T) {
 	r.must(err)
 	r.refuses("its core was catching up", whole, "/backup", "/holder")
 }
+
+func TestVerifyTellsOfAGap(t *testing.T) {
+	r := withGap(t)
+	for dir, gapped := range map[string]bool{"/late": true, "/holder": false} {
+		report, err := store.Verify(r.fs, dir)
+		if err != nil || errors.Is(report.Doubt, store.ErrGap) != gapped {
+			t.Errorf("%s: %v, with the doubt %v", dir, err, report.Doubt)
+		}
+	}
+}

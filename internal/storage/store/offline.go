@@ -147,6 +147,9 @@ func (l *Log) verify() (Report, error) {
 	}
 	l.describeHoles(&r)
 	r.Doubt = l.doubtEnd(l.ending.noted)
+	if l.w.gap.End().Slot > 0 {
+		r.Doubt = errors.Join(r.Doubt, ErrGap)
+	}
 	for _, c := range l.checkpoints {
 		if damaged, _ := l.halvesDiffer(c.name()); damaged {
 			r.BadCheckpoint = fmt.Errorf("the file %s is %w, which costs no command by itself", c.name(), ErrDamaged)
