@@ -100,3 +100,20 @@ is safe, and the runs end with all gaps closed. Only the timed scene with a core
 **Passing for no reason.** On real processes, both returning cores passed their gaps a second before any other core failed. A core that comes back
 hears the others one by one, and for an instant they seem too few. That is safe, but each new command is then written three times. Simulated, ten plain
 returns made 8 to 20 gaps each. Now the cores that the *leader* hears must be too few as well, and they make none.
+
+## On real processes
+
+On five processors for which work waited 63 to 77% of the time, so the delays say little. With 12,000 commands a second and six receivers:
+
+| absence | longest pause | a core's memory |
+|---|---|---|
+| 40 s | 0.44 s | 396 MiB |
+| 40 s, one core that is set aside, and returns 0.1 s after three are killed | 0.95 s | 480 MiB |
+| 5 minutes, before the takeover's doubt was bounded | 1.46 s | 467 MiB |
+| 5 minutes | 0.63 s | 586 MiB |
+
+## Open: large blocks on a thin line
+
+Three cores return 45 MB late, each behind 16 Mbit/s, and their backlog has blocks of a megabyte and more. They pass their gaps, but commits then
+pause for up to 6.5 s, and for 1.2 s at 48 Mbit/s. A cursor always has two blocks on their way, and those seem to hold up the batches. A
+window of a single block did not help in one run, on a crowded machine: 11.5 s against 4.9 s. The cursor probably has to send blocks in pieces.
