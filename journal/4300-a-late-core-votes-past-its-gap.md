@@ -112,6 +112,9 @@ On five processors for which work waited 63 to 77% of the time, so the delays sa
 | 5 minutes, before the takeover's doubt was bounded | 1.46 s | 467 MiB |
 | 5 minutes | 0.63 s | 586 MiB |
 
+The scenario at its full 40,000 commands a second was more than those processors carry. One run paused for 0.63 s at most, and answered every command
+late. Another, cut off 30 s after the load, still had a third unanswered.
+
 ## Open: large blocks on a thin line
 
 Three cores return 45 MB late, each behind 16 Mbit/s, and their backlog has blocks of a megabyte and more. They pass their gaps, but commits then
