@@ -66,9 +66,16 @@ func (n *network) apply(c scenario.Change, action scenario.Action) {
 	for _, id := range c.Who {
 		if action == scenario.Partition {
 			n.setCuts(id)
-		} else if action == scenario.SetLine && !n.run.Unshaped {
-			n.table.SetLine(shape.ID(id), shape.Line(n.world.Line(id)))
+		} else if action == scenario.SetLine {
+			n.setLine(id)
 		}
+	}
+}
+
+func (n *network) setLine(id scenario.ID) {
+	n.table.SetDialable(shape.ID(id), n.world.Dialable(id))
+	if !n.run.Unshaped {
+		n.table.SetLine(shape.ID(id), shape.Line(n.world.Line(id)))
 	}
 }
 

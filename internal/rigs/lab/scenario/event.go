@@ -29,7 +29,7 @@ var actionKeys = map[Action][]string{
 	Kill:       {"who", "silent", "disk"},
 	Partition:  {"who", "from", "one_way"},
 	SetLink:    {"between", "rtt", "jitter", "loss_percent", "mbit", "probe_rtt", "cubic"},
-	SetLine:    {"who", "up_mbit", "down_mbit", "delay"},
+	SetLine:    {"who", "up_mbit", "down_mbit", "delay", "dialable"},
 	Throttle:   {"who", "stopped", "of"},
 	SlowDisk:   {"who", "fsync"},
 	SlowReader: {"who", "per_s"},

@@ -92,6 +92,8 @@ type Line struct {
 	UpMbit   *float64       `yaml:"up_mbit"`
 	DownMbit *float64       `yaml:"down_mbit"`
 	Delay    *time.Duration `yaml:"delay"`
+	// Dialable is false for a node behind NAT. Calls to it get no answer, and its own work.
+	Dialable *bool `yaml:"dialable"`
 }
 
 // Load is the open-loop offer of commands.

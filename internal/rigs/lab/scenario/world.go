@@ -173,6 +173,17 @@ func (w *World) Line(id ID) LineState {
 	return state
 }
 
+// Dialable reports whether new calls to id get an answer. Connections that are open do not depend on it.
+func (w *World) Dialable(id ID) bool {
+	dialable := true
+	for _, e := range w.inForce {
+		if e.event.Do == SetLine && e.who[id] {
+			override(&dialable, e.event.Dialable)
+		}
+	}
+	return dialable
+}
+
 // Cut reports whether a partition loses what from sends to to.
 func (w *World) Cut(from, to ID) bool {
 	for _, e := range w.inForce {

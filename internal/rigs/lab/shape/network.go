@@ -21,7 +21,7 @@ type network struct {
 	under transport.Network
 }
 
-// Dial takes a round trip, and hangs while either direction is cut.
+// Dial takes a round trip, and hangs while either direction is cut or the other end cannot be dialed.
 func (n *network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	raw, err := n.under.Dial(ctx, addr)
 	if err != nil {
@@ -55,7 +55,7 @@ func (c *conn) connect(ctx context.Context) error {
 
 // getThrough waits as long as TCP's handshake would take.
 func (c *conn) getThrough(ctx context.Context) error {
-	for c.out.cut() || c.in.cut() {
+	for c.out.cut() || c.in.cut() || c.network.table.endpoints[c.out.to].undialable.Load() {
 		if err := wake.After(ctx, dialRetry); err != nil {
 			return err
 		}

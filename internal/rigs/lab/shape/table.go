@@ -106,7 +106,8 @@ type endpoint struct {
 	// It is the endpoint itself if it shares none.
 	head                 ID
 	sharedUp, sharedDown queue
-	_                    [6]uint64 // fills the last cache line
+	undialable           atomic.Bool
+	_                    [5]uint64 // fills the last cache line
 }
 
 // Table holds the conditions on one machine. It is safe for concurrent use, by
@@ -231,6 +232,9 @@ func (t *Table) SetLine(id ID, l Line) {
 	e.up.setMbit(l.UpMbit)
 	e.down.setMbit(l.DownMbit)
 }
+
+// SetDialable says whether new calls to an endpoint get an answer. Its own calls always do.
+func (t *Table) SetDialable(id ID, dialable bool) { t.endpoints[id].undialable.Store(!dialable) }
 
 // ShareLine puts endpoints of this machine behind one more line, which what they
 // send each other does not cross. Call it before any of them connects.

@@ -86,7 +86,11 @@ func (c *capacities) down(id scenario.ID) float64 {
 }
 
 // up returns what id can send to receivers, besides all else that it must do.
+// One that cannot be dialed could feed only those who can, and counts for nothing.
 func (c *capacities) up(id scenario.ID) float64 {
+	if !c.world.Dialable(id) {
+		return 0
+	}
 	mates, shared := c.mates(id)
 	line := min(c.streams(c.world.Line(id).UpMbit), c.streams(shared.UpMbit)/mates) * c.world.Throttle(id).RunningShare()
 	busy := c.takeCost
@@ -168,6 +172,9 @@ func (c *capacities) leastRoom() (least float64, what string) {
 			continue
 		}
 		note(c.down(m.ID), m.Name, "'s downlink or host")
+		if m.Kind == scenario.Core && !c.world.Dialable(m.ID) {
+			note(0, m.Name, ", which cannot be dialed,")
+		}
 		if m.Kind == scenario.Core {
 			note(min(c.streams(c.world.Line(m.ID).UpMbit)/agreementCopies, c.processors(m.ID)/c.coreCost), m.Name, "'s uplink or host")
 		}

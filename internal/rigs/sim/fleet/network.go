@@ -110,7 +110,7 @@ func (f *fleet) dial(from *node, address string) {
 	fail := func() { from.input(caller, func() { caller.DialFailed(from.clock(), address) }) }
 	f.at(f.Now()+2*trip+handling, func() {
 		switch {
-		case to.silent || to.paused || to.undialable || f.cut(from, to) || f.cut(to, from):
+		case to.silent || to.paused || to.undialable || !f.world.Dialable(to.ID) || f.cut(from, to) || f.cut(to, from):
 			f.at(f.Now()+dialTimeout, fail)
 		case to.life == nil:
 			fail()

@@ -16,13 +16,17 @@ import (
 // weak majorities, throttled and short hosts, any size of command, and cold starts.
 // It draws until Feasible accepts, so any late block is the protocol's fault.
 func Wide(seed int64) (string, Options) {
-	d := &draw{Rand: rand.New(rand.NewPCG(uint64(seed), 4))}
+	d := &draw{Rand: rand.New(rand.NewPCG(uint64(seed), 4)), name: "wide", receivers: 150}
+	return d.feasible(seed, d.drawLines)
+}
+
+func (d *draw) feasible(seed int64, drawLines func() Options) (string, Options) {
 	for {
 		// The load and the distances stay for a while, or the easy ones would crowd out the rest.
 		d.drawLoad()
 		d.reach = d.among(60, 150, 150, 300, 600)
 		for range 40 {
-			text, options := d.scenario(seed)
+			text, options := d.scenario(seed, drawLines)
 			s, err := scenario.Parse([]byte(text))
 			if err != nil {
 				panic(fmt.Sprintf("a draw does not parse: %v\n%s", err, text))
@@ -37,7 +41,10 @@ func Wide(seed int64) (string, Options) {
 // draw writes a random scenario.
 type draw struct {
 	*rand.Rand
-	text strings.Builder
+	name string
+	// receivers is about the most that a fleet with a thin stream has.
+	receivers float64
+	text      strings.Builder
 	// sizes is the load's entry of that name, and mbit the stream at perSecond.
 	sizes           string
 	perSecond, mbit float64
@@ -75,7 +82,7 @@ func (d *draw) drawLoad() {
 	d.mbit = max(arrivals{load: &load, blockBytes: usualBlockBytes}.streamRate(d.perSecond)*8/1e6, 1)
 }
 
-func (d *draw) scenario(seed int64) (string, Options) {
+func (d *draw) scenario(seed int64, drawLines func() Options) (string, Options) {
 	d.text.Reset()
 	warmup, rate := 4*time.Second, fmt.Sprintf("{at: 0s, per_s: %.0f}", d.perSecond)
 	switch d.IntN(4) {
@@ -85,10 +92,10 @@ func (d *draw) scenario(seed int64) (string, Options) {
 		rate = fmt.Sprintf("{at: 0s, per_s: %.0f}, {at: 1s, per_s: %.0f, ramp: %s}", d.perSecond/10, d.perSecond, d.oneOf("0s", "3s"))
 	}
 	warmup += 4 * time.Duration(max(d.reach-150, 0)) * time.Millisecond
-	d.printf("name: wide-%d\nseed: %d\nwarmup: %v\nduration: 14s\n", seed, seed, warmup)
+	d.printf("name: %s-%d\nseed: %d\nwarmup: %v\nduration: 14s\n", d.name, seed, seed, warmup)
 	homes := d.drawRegions()
 	d.drawLinks()
-	options := d.drawLines()
+	options := drawLines()
 	d.printf("load:\n  clients: 12\n  regions: [%s]\n  sizes: [%s]\n  rate: [%s]\nevents:\n", strings.Join(homes, ", "), d.sizes, rate)
 	if d.chance(0.3) {
 		of := d.between(20, 400)
@@ -106,7 +113,7 @@ func (d *draw) drawRegions() (homes []string) {
 	cores := layouts[d.IntN(len(layouts))]
 	d.regions = []string{"a", "b", "c", "d", "e"}[:len(cores)]
 	// The simulator's time goes by the blocks that are delivered.
-	most := 150 / max(d.mbit/64, 1) / float64(len(cores))
+	most := d.receivers / max(d.mbit/64, 1) / float64(len(cores))
 	d.printf("regions:\n")
 	for i, region := range d.regions {
 		d.printf("  %s: {cores: %d, receivers: %.0f}\n", region, cores[i], d.between(2, max(most*1.5, 8)))

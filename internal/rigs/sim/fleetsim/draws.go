@@ -23,11 +23,18 @@ type outcome struct {
 	staysLate bool
 }
 
+func (c *command) draw(seed int64) (string, fleet.Options) {
+	if c.Firm {
+		return fleet.Firm(seed)
+	}
+	return fleet.Wide(seed)
+}
+
 // pick returns the draws from the seed of --wide on, or only the ordinary ones.
 func (c *command) pick() (picked []draw, err error) {
 	for seed := max(c.Wide, 1); len(picked) < c.Draws; {
 		batch, err := inParallel(c.Draws-len(picked), func(i int) (draw, error) {
-			text, options := fleet.Wide(seed + int64(i))
+			text, options := c.draw(seed + int64(i))
 			return c.parseDraw(text, options)
 		}, func(draw) {})
 		if err != nil {

@@ -22,6 +22,7 @@ type command struct {
 	Chaos          int64              `help:"Run the random scenario of this seed in place of a file."`
 	Ordeal         int64              `help:"Run the busy random scenario of this seed in place of a file."`
 	Wide           int64              `help:"Run the feasible scenario of any shape that this seed draws, in place of a file."`
+	Firm           bool               `help:"With --wide, draw a firm's network, where many receivers can only dial out."`
 	Draws          int                `help:"Run so many of those, from the seed of --wide on, and print a line for each that fails."`
 	Ordinary       bool               `help:"With --draws, skip the seeds whose fleets are not ordinary."`
 	Why            bool               `help:"Name the hop and the resource where a late receiver's lag grew most."`
@@ -85,7 +86,7 @@ func (c *command) load() (*scenario.Scenario, fleet.Options, error) {
 	case c.Ordeal != 0:
 		text, options = fleet.Ordeal(c.Ordeal)
 	case c.Wide != 0:
-		text, options = fleet.Wide(c.Wide)
+		text, options = c.draw(c.Wide)
 	}
 	fmt.Fprintf(os.Stderr, "%s# %+v\n", text, options)
 	d, err := c.parseDraw(text, options)
