@@ -85,6 +85,7 @@ func (m *Machine) book(p *Peer, need Need, bytes int) {
 	} else {
 		p.UnackedPieces, p.untimed.pieces = p.UnackedPieces+1, p.untimed.pieces+1
 	}
+	m.uplink.unackedBytes += bytes
 	m.setBacklog(m.BacklogBytes + bytes)
 	m.uplink.ledger.Add(m.wall, bytes)
 	m.uplink.bookedAt = m.Now
@@ -129,8 +130,11 @@ func (m *Machine) jammed() time.Duration {
 			return 0
 		}
 		least, several = min(least, m.wall-p.timed[0].at-2*p.Distance), several || p != m.uplink.feeds[0].child
+		if least < m.tuning.Slack+m.Backlog {
+			return 0
+		}
 	}
-	if !several || least < m.tuning.Slack+m.Backlog {
+	if !several {
 		return 0
 	}
 	return least
@@ -173,11 +177,8 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	p.UnackedBulkBytes -= t.bulkBytes
 	m.uplink.acked.Add(m.Now, float64(t.bytes))
 	m.uplink.ackedBytes += t.bytes
-	unacked := 0
-	for _, other := range m.Peers {
-		unacked += other.UnackedBytes
-	}
-	m.setBacklog(min(m.BacklogBytes, unacked))
+	m.uplink.unackedBytes -= t.bytes
+	m.setBacklog(min(m.BacklogBytes, m.uplink.unackedBytes))
 	// A route that has become longer shows in both directions, and a queue only in one.
 	back := m.queueOf(p, ack.Sent)
 	m.noteWait(back)
@@ -195,6 +196,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 		train.acked(&d)
 	}
 	m.policy.Acked(&m.View, p, d)
+	m.noteQueue(p)
 	return true
 }
 

@@ -12,6 +12,7 @@
 // stream. Most nodes have one. A source is a core.
 //
 //	feed.go       the parent's end of a subscription: push or advertise
+//	serve.go      which feeds are looked at, and in what order
 //	shed.go       sending children away; precedence.go, which feed goes first
 //	slice.go      sending snapshots and history in slices, so that the live stream passes them
 //	track.go      the child's end; lane.go, one lane of it and its phases

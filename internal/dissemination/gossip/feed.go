@@ -45,7 +45,12 @@ type feed struct {
 	// told of it.
 	idle, advertised bool
 	// found says that its next piece has been here.
-	found     bool
+	found bool
+	// place is where it waits to be served, and rankedAt its turn when it joined the queue.
+	place    place
+	rankedAt turnRank
+	// counted is what it adds to the uplink's load.
+	counted   load
 	unspooled unspooled
 }
 
@@ -55,6 +60,13 @@ type uplink struct {
 	ledger   flow.Ledger
 	feeds    []*feed
 	children [Lanes]int
+	// load sums up the feeds, as of the last pulse or their start.
+	load load
+	rota
+	// unackedBytes are on their way to all neighbors together.
+	unackedBytes int
+	// queuedChildren counts those whose pieces meet a standing queue.
+	queuedChildren int
 	// acked measures the bytes that neighbors have acknowledged.
 	acked estimate.Rate
 	// ackedBytes counts them.
@@ -69,16 +81,26 @@ type uplink struct {
 	toldLoad  int
 }
 
+// load is some lanes that are fed, and how many of them are catching up.
+type load struct{ lanes, laggards int }
+
 // fed returns the lanes that the node feeds, in hundredths, and how many of them are catching up.
-func (m *Machine) fed() (load, laggards int) {
-	for _, f := range m.uplink.feeds {
-		if m.isActive(f) {
-			if load += 100; m.isBehind(f.cursor) {
-				laggards++
-			}
+func (m *Machine) fed() (hundredths, laggards int) {
+	return 100 * m.uplink.load.lanes, m.uplink.load.laggards
+}
+
+// countFeed brings what a feed adds to the load up to date.
+func (m *Machine) countFeed(f *feed) {
+	var now load
+	if f.place != ended && m.isActive(f) {
+		now.lanes = 1
+		if m.isBehind(f.cursor) {
+			now.laggards = 1
 		}
 	}
-	return load, laggards
+	m.uplink.load.lanes += now.lanes - f.counted.lanes
+	m.uplink.load.laggards += now.laggards - f.counted.laggards
+	f.counted = now
 }
 
 // waitingFeeds counts those that have a piece here and credit for it, as View.HeldBack and View.Queued do.
@@ -139,6 +161,9 @@ func (m *Machine) addFeed(f *feed) *feed {
 	m.countChild(f.lane, 1)
 	f.child.Children, f.child.InUse = f.child.Children+1, true
 	f.child.feeds = append(f.child.feeds, f)
+	m.countFeed(f)
+	m.noteQueue(f.child)
+	m.stir(f)
 	return f
 }
 
@@ -153,10 +178,15 @@ func (m *Machine) countChild(lane, change int) {
 }
 
 func (m *Machine) feedOf(p *Peer, id ID) *feed {
-	if i := slices.IndexFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.id == id }); i >= 0 {
-		return m.uplink.feeds[i]
+	if i := slices.IndexFunc(p.feeds, func(f *feed) bool { return f.id == id }); i >= 0 {
+		return p.feeds[i]
 	}
 	return nil
+}
+
+// takes reports a neighbor that has subscribed to a lane here.
+func (p *Peer) takes(lane int) bool {
+	return slices.ContainsFunc(p.feeds, func(f *feed) bool { return f.lane == lane })
 }
 
 func (m *Machine) onCredit(p *Peer, c *Credit) {
@@ -177,6 +207,9 @@ func (m *Machine) endFeeds(match func(*feed) bool) {
 		m.countChild(f.lane, -1)
 		f.child.Children--
 		f.child.feeds = slices.DeleteFunc(f.child.feeds, func(other *feed) bool { return other == f })
+		f.place = ended
+		m.countFeed(f)
+		m.noteQueue(f.child)
 		return true
 	})
 }
@@ -209,6 +242,7 @@ func (m *Machine) tendFeeds() {
 	m.shed()
 	// Whoever is sent to first has the piece first, and relays keep others waiting.
 	slices.SortStableFunc(u.feeds, func(a, b *feed) int { return cmp.Compare(b.descendants, a.descendants) })
+	m.stirAll()
 	// Children hear soon of what would make them leave, and of the rest with the next heartbeat.
 	price := m.price(Quote{Load: m.Load, Share: m.tuning.Share, Most: m.tuning.Most}, 1)
 	if m.differs(price, u.toldPrice) || m.Load > u.toldLoad && price > 4*m.tuning.Margin || m.Load < u.toldLoad && u.toldPrice-price > m.tuning.Margin/2 {
@@ -218,49 +252,11 @@ func (m *Machine) tendFeeds() {
 	u.toldPrice, u.toldLoad = max(u.toldPrice, price), max(u.toldLoad, m.Load)
 }
 
-func (m *Machine) wakeFeeds(lane int) {
-	for _, f := range m.uplink.feeds {
-		f.idle = f.idle && f.lane != lane
-	}
-}
-
-// serve sends all that may go now: first the pieces that have just come, and then
-// the rest in turns, since several feeds may share one window.
-func (m *Machine) serve() {
-	for {
-		var next *feed
-		var piece *held
-		for _, f := range m.uplink.feeds {
-			h := m.ready(f)
-			if h != nil && m.uplinkIsFull() {
-				return
-			}
-			if h != nil && f.waited == 0 {
-				m.push(f, h)
-				next, piece = f, nil
-			} else if h != nil && (next == nil || piece != nil && compareTurns(f, next) < 0) {
-				next, piece = f, h
-			}
-		}
-		if next != nil && piece == nil {
-			continue
-		}
-		switch p := m.nextSliced(); {
-		case next != nil && (p == nil || next.child.turn <= p.turn):
-			m.push(m.hindmost(next, piece))
-		case p != nil && !m.uplinkIsFull():
-			m.sendSlice(p, nil)
-		default:
-			return
-		}
-	}
-}
-
 // hindmost gives a feed's turn to the one of its child that is furthest back at that place in the stream,
 // since a reader needs all lanes. It returns that feed, and its piece.
 func (m *Machine) hindmost(due *feed, piece *held) (*feed, *held) {
-	for _, f := range m.uplink.feeds {
-		trails := f.child == due.child && f.bulk == due.bulk && f != due && f.cursor < at(piece.Number, piece.Part)
+	for _, f := range due.child.feeds {
+		trails := f.bulk == due.bulk && f != due && f.cursor < at(piece.Number, piece.Part)
 		if !trails || m.timeAhead(due.cursor.block(), f.cursor.block()) >= maxLag {
 			continue
 		}
@@ -310,11 +306,9 @@ func (m *Machine) ready(f *feed) *held {
 // mustWait reports what holds back a child's piece or slice, whatever the policy says.
 func (m *Machine) mustWait(p *Peer, need Need) bool {
 	switch {
-	case m.jammed() > 0: // more would only hold up the node's own Acks and credits
-		return true
 	case m.mute(p) && p.UnackedBytes >= max(p.Window.Bytes(), p.BulkWindow.Bytes()):
 		return true
-	case need.Waited > maxBehind && (!m.reached(m.Now+m.historyWait(p)) || m.hogs(p)):
+	case need.Waited > maxBehind && (m.restsUntil(m.Now+m.historyWait(p)) || m.hogs(p)):
 		return true
 	}
 	return need.Yields && (m.liveWaits(p) || m.paused(p))
@@ -324,11 +318,25 @@ func (m *Machine) mustWait(p *Peer, need Need) bool {
 // the uplink's backlog if other children meet a queue. That holds whatever the child says of its own.
 func (m *Machine) historyWait(p *Peer) time.Duration {
 	wait, short := min(p.Rest, longestQuiet)-(m.wall-p.ackedAt), m.tuning.Margin/2
-	queued := func(f *feed) bool { return f.child != p && f.child.Window.Standing() > short }
-	if m.Backlog > short && slices.ContainsFunc(m.uplink.feeds, queued) {
+	others := m.uplink.queuedChildren
+	if p.meetsQueue {
+		others--
+	}
+	if m.Backlog > short && others > 0 {
 		wait = max(wait, m.Backlog-short/2)
 	}
 	return wait
+}
+
+// noteQueue keeps a neighbor's part in uplink.queuedChildren up to date.
+func (m *Machine) noteQueue(p *Peer) {
+	if p.meetsQueue {
+		m.uplink.queuedChildren--
+	}
+	p.meetsQueue = p.Children > 0 && p.Window.Standing() > m.tuning.Margin/2
+	if p.meetsQueue {
+		m.uplink.queuedChildren++
+	}
 }
 
 // hogs reports a greedy child that has more under way than the whole uplink carries in a round trip, while another
@@ -357,6 +365,7 @@ func (m *Machine) push(f *feed, h *held) {
 	if m.Source && f.waited > 0 {
 		m.load(f)
 	}
+	m.stirChild(f.child)
 }
 
 // flood offers a new piece to the neighbors that did not ask for it.
@@ -365,12 +374,9 @@ func (m *Machine) flood(h *held, from *Peer) {
 		return
 	}
 	// What is queued must be gone soon after the policy has come to its senses.
-	room := int(min(m.uplink.acked.PerSecond(m.Now), maxCount)) + leastTimedBytes
+	room := int(min(m.uplink.acked.PerSecond(m.Now), maxCount)) + leastTimedBytes - m.uplink.unackedBytes
 	for _, p := range m.Peers {
-		room -= p.UnackedBytes
-	}
-	for _, p := range m.Peers {
-		subscribed := slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.lane == h.lane() })
+		subscribed := p.takes(h.lane())
 		if room > 0 && p != from && !p.Source && !subscribed && p.UnackedBytes < MaxUnackedBytes/2 && m.policy.Push(&m.View, p, Need{}) {
 			m.sendPiece(p, 0, h, false)
 			room -= h.Size

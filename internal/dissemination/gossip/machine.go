@@ -161,6 +161,9 @@ func (m *Machine) pulse() {
 func (m *Machine) tune() {
 	m.ownBlockRate = m.growth.perSecond(m.Now)
 	m.IntakeRate, m.BlockRate = m.intake.perSecond(m.Now), m.blockRate()
+	for _, f := range m.uplink.feeds {
+		m.countFeed(f)
+	}
 	m.Load, _ = m.fed()
 	m.HeldBack, m.Queued = m.waitingFeeds()
 	m.ShortOfTime = m.hostDelay() > shortHost
@@ -184,11 +187,13 @@ func (m *Machine) Receive(now time.Duration, conn Conn, message Message) {
 	m.begin(now)
 	if p := m.conns[conn]; p != nil && conn != p.conn {
 		m.onStrandMessage(p, p.strands[p.strandOf(conn)], message)
+		m.stirChild(p)
 	} else if p != nil {
 		m.hear(p)
 		if !m.dispatch(p, message) {
 			m.expel(p, "it broke the protocol")
 		}
+		m.stirChild(p)
 	}
 	m.settle()
 }

@@ -96,6 +96,8 @@ type link struct {
 	// turn and servedBytes are those of the feed that was served last.
 	turn, servedBytes uint64
 	slicing           slicing
+	// meetsQueue says that it counts among uplink.queuedChildren.
+	meetsQueue bool
 	// rank is its latest.
 	rank Rank
 	// crowded says that its latest Ack came in a pause, and pausedUntil when it may be sent bulk again.
@@ -230,6 +232,7 @@ func (m *Machine) forget(p *Peer) {
 	delete(m.conns, p.conn)
 	m.dropStrands(p)
 	m.endSlices(p)
+	m.uplink.unackedBytes -= p.UnackedBytes
 	m.Peers, m.strangers, m.owed = slices.DeleteFunc(m.Peers, is), slices.DeleteFunc(m.strangers, is), slices.DeleteFunc(m.owed, is)
 	m.overlay.Remove(m.Now, &p.Link)
 	m.endFeeds(func(f *feed) bool { return f.child == p })

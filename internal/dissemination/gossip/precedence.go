@@ -57,7 +57,7 @@ func (m *Machine) crowds(p *Peer) bool {
 
 // paused reports that a child's bulk must wait. One that is crowded gets a single slice after each pause, for a new Ack.
 func (m *Machine) paused(p *Peer) bool {
-	return !m.reached(p.pausedUntil) || p.crowded && p.owesAck(Need{Yields: true})
+	return m.restsUntil(p.pausedUntil) || p.crowded && p.owesAck(Need{Yields: true})
 }
 
 // rank tells a neighbor whether a lane's subscription is bulk, if that is news.
@@ -83,9 +83,16 @@ func (m *Machine) liveWaits(p *Peer) bool {
 	})
 }
 
-// compareTurns says which of two feeds goes first. Those that share a turn share it by bytes.
-func compareTurns(a, b *feed) int {
-	return cmp.Or(cmp.Compare(a.lastTurn(), b.lastTurn()), cmp.Compare(a.servedBytes, b.servedBytes))
+// turnRank says which feed goes first. Those that share a turn share it by bytes. Of the rest, relays go first.
+type turnRank struct {
+	turn, servedBytes uint64
+	descendants       int
+}
+
+func (f *feed) turnRank() turnRank { return turnRank{f.lastTurn(), f.servedBytes, f.descendants} }
+
+func (r turnRank) before(other turnRank) bool {
+	return cmp.Or(cmp.Compare(r.turn, other.turn), cmp.Compare(r.servedBytes, other.servedBytes), cmp.Compare(other.descendants, r.descendants)) < 0
 }
 
 // lastTurn is a feed's own, or its child's. A child has one turn for all its bulk, and for more feeds than a reader needs.

@@ -79,7 +79,7 @@ func (m *Machine) Report(now time.Duration) Report {
 			if len(m.tracks) > 0 && m.tracks[0].lanes[number].parent != nil && m.tracks[0].lanes[number].parent.peer == p {
 				n.PushesLanes = append(n.PushesLanes, number)
 			}
-			if slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.lane == number }) {
+			if p.takes(number) {
 				n.TakesLanes = append(n.TakesLanes, number)
 			}
 		}

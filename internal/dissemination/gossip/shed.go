@@ -13,8 +13,8 @@ import (
 func (s *Status) sheds(lane int) bool { return s.Shed>>lane&1 == 1 }
 
 func (m *Machine) shedLanes(child *Peer) (lanes uint32) {
-	for _, f := range m.uplink.feeds {
-		if f.child == child && f.shedAt > 0 {
+	for _, f := range child.feeds {
+		if f.shedAt > 0 {
 			lanes |= 1 << f.lane
 		}
 	}

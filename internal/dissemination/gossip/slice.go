@@ -81,6 +81,7 @@ func (m *Machine) sendSlice(p *Peer, of *Piece) {
 func (m *Machine) endSlices(p *Peer) {
 	p.slicing = slicing{}
 	m.uplink.sliced = slices.DeleteFunc(m.uplink.sliced, func(other *Peer) bool { return other == p })
+	m.stirChild(p)
 }
 
 // nextSliced returns the child whose turn it is, of those whose next slice may go now, or nil.

@@ -147,7 +147,9 @@ func (m *Machine) Unspooled(now time.Duration, ticket uint64, pieces []Piece) {
 			h := &held{Piece: piece, since: m.wall - m.timeFor(m.head-min(m.head, piece.Number))}
 			u.pieces, u.bytes, m.cache.bytes = append(u.pieces, h), u.bytes+h.cost(), m.cache.bytes+h.cost()
 		}
-		if u.ticket, f.idle = 0, false; len(pieces) == 0 {
+		u.ticket, f.idle = 0, false
+		m.stir(f)
+		if len(pieces) == 0 {
 			m.dismiss(func(other *feed) bool { return other == f })
 		}
 	} else {
@@ -186,7 +188,7 @@ func (m *Machine) tendSpool() {
 		m.spool.weakSince = 0
 	}
 	m.stopUnspooling(func(f *feed) bool {
-		return !slices.Contains(m.uplink.feeds, f) || m.cache.next(f.lane, f.cursor) != nil ||
+		return f.place == ended || m.cache.next(f.lane, f.cursor) != nil ||
 			f.unspooled.ticket == 0 && m.Now-f.sentAt > behindAfter
 	})
 }

@@ -5,6 +5,7 @@ package spread
 // may be off by a third. And a relay that feeds a few percent too much never makes up a backlog.
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,11 +21,10 @@ const (
 )
 
 // gauge has the latest span of each child.
-type gauge []span
+type gauge map[gossip.Name]*span
 
 // span is the time between the arrivals of two pieces at one child.
 type span struct {
-	child gossip.Name
 	// It ended at endedAt, which was arrivedAt for the child. The uplink had been handed so many bytes up to that piece.
 	endedAt, arrivedAt time.Duration
 	bytes              int64
@@ -34,17 +34,16 @@ type span struct {
 	stillFull bool
 }
 
-func (g *gauge) add(now time.Duration, to *gossip.Peer, d gossip.Delivery, noise time.Duration) {
+func (g gauge) add(now time.Duration, to *gossip.Peer, d gossip.Delivery, noise time.Duration) {
 	elsewhere := noise + 2*d.Shared + ackWaits*to.Status.HostDelay
 	laggard := d.Waited >= stream.Promise/2 // its window keeps up a queue wherever the way is narrowest
 	full := d.Queue-elsewhere > fullQueue && !laggard
-	next := span{child: to.Name, endedAt: now, arrivedAt: d.ArrivedAt, bytes: d.Ahead.Bytes(), stillFull: true}
-	i := slices.IndexFunc(*g, func(s span) bool { return s.child == to.Name })
-	if i < 0 {
-		*g = append(*g, next)
+	next := span{endedAt: now, arrivedAt: d.ArrivedAt, bytes: d.Ahead.Bytes(), stillFull: true}
+	last := g[to.Name]
+	if last == nil {
+		g[to.Name] = new(next)
 		return
 	}
-	last := &(*g)[i]
 	last.stillFull = last.stillFull && full
 	length := next.arrivedAt - last.arrivedAt
 	if length < leastSpan {
@@ -57,19 +56,19 @@ func (g *gauge) add(now time.Duration, to *gossip.Peer, d gossip.Delivery, noise
 }
 
 // forget drops the spans that no longer count.
-func (g *gauge) forget(now time.Duration) {
-	*g = slices.DeleteFunc(*g, func(s span) bool { return now-s.endedAt > spanMemory })
+func (g gauge) forget(now time.Duration) {
+	maps.DeleteFunc(g, func(_ gossip.Name, s *span) bool { return now-s.endedAt > spanMemory })
 }
 
 // read returns the line's bytes a second, if over three children in four find it full. One alone may be slow by itself.
-func (g *gauge) read() (rate float64, full bool) {
+func (g gauge) read() (rate float64, full bool) {
 	var rates []float64
-	for _, s := range *g {
+	for _, s := range g {
 		if s.rate > 0 {
 			rates = append(rates, s.rate)
 		}
 	}
-	if len(rates) < 2 || 4*len(rates) <= 3*len(*g) {
+	if len(rates) < 2 || 4*len(rates) <= 3*len(g) {
 		return 0, false
 	}
 	slices.Sort(rates)

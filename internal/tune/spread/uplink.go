@@ -11,6 +11,7 @@ package spread
 // wrong are not heard for a while.
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -37,7 +38,6 @@ const (
 
 // ceiling is the most that the uplink can be, going by the latest piece to one child.
 type ceiling struct {
-	to   gossip.Name
 	at   time.Duration
 	rate float64
 }
@@ -45,7 +45,9 @@ type ceiling struct {
 type uplink struct {
 	capacity float64
 	timings  []float64
-	ceilings []ceiling
+	ceilings map[gossip.Name]ceiling
+	// jammedAt is when the latest jam began.
+	jammedAt time.Duration
 	// carried is the rate at which acknowledgments come.
 	carried estimate.Rate
 	// keptUpAt is when that last matched the load.
@@ -61,6 +63,10 @@ type uplink struct {
 	gauge  gauge
 }
 
+func newUplink() uplink {
+	return uplink{noise: leastNoise, carried: estimate.Rate{Memory: carriedMemory}, ceilings: map[gossip.Name]ceiling{}, gauge: gauge{}}
+}
+
 func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	u.carried.Add(v.Now, float64(d.Bytes))
 	if d.Waited > streamQueue && d.Queue > historyQueue+u.noise {
@@ -73,15 +79,14 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 		u.addTrain(v, to, d)
 	case !to.Far:
 		u.gauge.add(v.Now, to, d, u.noise)
-		u.ceilings = slices.DeleteFunc(u.ceilings, func(c ceiling) bool { return c.to == to.Name })
 		most := u.most(v, to, d)
 		jam := d.Took - 2*d.Shared - ackWaits*to.Status.HostDelay
 		if jam > slack && !math.IsInf(most, 1) {
 			// The line has been busy all that time, so what went before says nothing of it.
 			most = min(most, tolerance*float64(d.CarriedBytes)/jam.Seconds())
-			u.ceilings = slices.DeleteFunc(u.ceilings, func(c ceiling) bool { return v.Now-c.at > jam })
+			u.jammedAt = max(u.jammedAt, v.Now-jam)
 		}
-		u.ceilings = append(u.ceilings, ceiling{to.Name, v.Now, most})
+		u.ceilings[to.Name] = ceiling{v.Now, most}
 	}
 }
 
@@ -126,7 +131,7 @@ func (u *uplink) tune(v *gossip.View) {
 	carried := u.carried.PerSecond(v.Now)
 	load := float64(v.Load) / (100 * gossip.Lanes) * v.StreamRate
 	keepsUp := carried >= keptUp*load
-	u.ceilings = slices.DeleteFunc(u.ceilings, func(c ceiling) bool { return v.Now-c.at > pieceMemory })
+	maps.DeleteFunc(u.ceilings, func(_ gossip.Name, c ceiling) bool { return v.Now-c.at > pieceMemory || c.at < u.jammedAt })
 	if keepsUp {
 		u.keptUpAt = v.Now
 	}
@@ -154,9 +159,9 @@ func (u *uplink) tune(v *gossip.View) {
 // heedPieces cuts the capacity to what three children in four allow. One alone may be slow by itself, and only
 // brings on a train.
 func (u *uplink) heedPieces(now time.Duration) {
-	rates := make([]float64, len(u.ceilings))
-	for i, c := range u.ceilings {
-		rates[i] = c.rate
+	rates := make([]float64, 0, len(u.ceilings))
+	for _, c := range u.ceilings {
+		rates = append(rates, c.rate)
 	}
 	if len(rates) == 0 {
 		return
@@ -169,7 +174,8 @@ func (u *uplink) heedPieces(now time.Duration) {
 	u.trains.doubt()
 	if len(rates) > 1 {
 		u.set(rate)
-		u.ceilings, u.cutTo, u.cutAt = nil, rate, now
+		clear(u.ceilings)
+		u.cutTo, u.cutAt = rate, now
 		u.trains.restart(now)
 	}
 }
