@@ -27,6 +27,7 @@
 //	route.go      what a lane passes on to its children of the way above it
 //	offer.go      what a node tells its neighbors that it has
 //	peer.go       links and their round trips; ack.go, the queues that pieces meet
+//	reach.go      whether a node can be dialed; full.go, whether it has room for more
 //	train.go      timing the uplink; thrift.go, sparing it
 //	strand.go     further connections on a long link
 //	head.go       how far the stream has come

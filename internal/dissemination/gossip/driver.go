@@ -80,6 +80,8 @@ type Config struct {
 	Spool Spool
 	// FormerCapacity is the Tuning.Capacity that the node had before it restarted, or 0.
 	FormerCapacity int
+	// Processors is how many the node may use, and Sockets how many connections with other nodes it may have open.
+	Processors, Sockets int
 }
 
 // Bounds that hold whatever a policy or a neighbor says.

@@ -78,6 +78,11 @@ func New(now time.Duration, config Config) *Machine {
 	m.Home, m.spool.store, m.FormerCapacity = m.spoolLane(), config.Spool, config.FormerCapacity
 	m.awake.Advance(now, 0)
 	m.conns, m.overlay = map[Conn]*Peer{}, membership.New(m.Now, config.Address, config.Holder, m.Zone, config.Seeds, config.Rand)
+	m.Processors, m.hadRoomAt = max(config.Processors, 1), m.Now
+	m.overlay.SetPlaces(placesFor(m.Processors, config.Sockets))
+	if !m.Source {
+		m.Reach = membership.Untried
+	}
 	m.tune()
 	return m
 }
@@ -148,6 +153,8 @@ func (m *Machine) pulse() {
 	m.pulsedAt = m.Now
 	m.tune()
 	m.tendPeers()
+	m.tendReach()
+	m.watchRoom()
 	m.tendFeeds()
 	m.tendSpool()
 	m.tendReaders()
@@ -208,6 +215,8 @@ func (m *Machine) dispatch(p *Peer, message Message) bool {
 		m.onHello(p, message)
 	case *Contacts:
 		m.onContacts(p, message)
+	case *CallBack:
+		m.onCallBack(p)
 	case *Refer:
 		m.onRefer(p, message)
 	case *Status:

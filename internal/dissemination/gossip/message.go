@@ -48,11 +48,14 @@ type Hello struct {
 	Key, Strand uint64
 }
 
-// Contacts names other nodes. With Referral, they answer a Refer.
+// Contacts names other nodes. With Referral, they answer a Refer, or the Hello of a caller for whom there is no room.
 type Contacts struct {
 	List     []membership.Contact
 	Referral bool
 }
+
+// CallBack asks the addressee to dial the sender's address, and to hang up.
+type CallBack struct{}
 
 // Refer asks who else offers a lane from a position.
 type Refer struct {
@@ -83,6 +86,8 @@ type Status struct {
 	// Shed has a bit for each lane that the addressee should take elsewhere.
 	Shed   uint32
 	Offers []Offer
+	// Reach is the sender's own.
+	Reach membership.Reach
 }
 
 // Subscribe asks for a lane from a position on, up to but without the block Until.
@@ -186,7 +191,7 @@ const (
 var kinds = [...]func() Message{
 	blank[Hello], blank[Contacts], blank[Refer], blank[Status], blank[Subscribe], blank[Verdict], blank[Unsubscribe],
 	blank[Credit], blank[Advert], blank[Pull], blank[Ack], blank[Filler], blank[Find], blank[Found], blank[Receipt],
-	blank[Errand], blank[Rank], blank[Crowded],
+	blank[Errand], blank[Rank], blank[Crowded], blank[CallBack],
 }
 
 func blank[T any, P interface {
@@ -214,6 +219,7 @@ func (*Receipt) kind() byte     { return 14 }
 func (*Errand) kind() byte      { return 15 }
 func (*Rank) kind() byte        { return 16 }
 func (*Crowded) kind() byte     { return 17 }
+func (*CallBack) kind() byte    { return 18 }
 
 // AppendMessage appends the encoding of m.
 func AppendMessage(b []byte, m Message) []byte { return appendFields(append(b, m.kind()), m.fields) }
@@ -302,6 +308,7 @@ func (m *Status) fields(w *wire) {
 		}
 	}
 	w.numbers(&m.Elsewhere)
+	number(w, &m.Reach, uint64(membership.Unreachable))
 }
 
 func (m *Subscribe) fields(w *wire) {
@@ -363,6 +370,7 @@ func (m *Filler) fields(w *wire) {
 	}
 }
 
+func (*CallBack) fields(*wire)        {}
 func (*Crowded) fields(*wire)         {}
 func (m *Receipt) fields(w *wire)     { w.numbers(&m.Bytes) }
 func (m *Unsubscribe) fields(w *wire) { w.id(&m.ID) }

@@ -44,6 +44,10 @@ type neighborhood struct {
 	earlyBytes int
 	// statusesPaidAt is when the budget will have paid for the statuses so far.
 	statusesPaidAt time.Duration
+	// callRequests spaces out its CallBacks.
+	callRequests backoff
+	// hadRoomAt is when it last had no Shortage.
+	hadRoomAt time.Duration
 }
 
 // link is the part of a Peer that policies do not see.
@@ -90,8 +94,10 @@ type link struct {
 	reloadAt time.Duration
 	// findsPaidAt is when the budget will have paid for its Finds so far.
 	findsPaidAt time.Duration
-	// referring says that it was sent a Refer and may answer.
+	// referring says that it may send a referral: it was sent a Refer, or was dialed and may be full.
 	referring bool
+	// callBackAt is when it may next be called back.
+	callBackAt time.Duration
 
 	// turn and servedBytes are those of the feed that was served last.
 	turn, servedBytes uint64
@@ -122,6 +128,11 @@ type link struct {
 // empty if the other side called. holder is the name in its certificate, and source says that this is a core's.
 func (m *Machine) Connected(now time.Duration, conn Conn, dialed, holder string, source bool) {
 	m.begin(now)
+	if dialed == "" {
+		m.setReach(membership.Reached)
+	} else {
+		m.calledBack(dialed, holder)
+	}
 	p := m.linkTo(dialed, source)
 	if p != nil {
 		m.overlay.EndDial(dialed)
@@ -151,12 +162,17 @@ func (m *Machine) linkTo(dialed string, source bool) *Peer {
 func (m *Machine) greet(conn Conn, dialed, holder string, source bool) {
 	p := &Peer{link: link{conn: conn, bundle: bundle{key: m.random.Uint64() | 1}, heardAt: m.Now, leastQueue: maxSpan}}
 	p.Link = membership.Link{Contact: membership.Contact{Source: source, Distance: membership.Unknown}, Holder: holder, Dialed: dialed}
+	if !source {
+		p.Reach = membership.Untried
+	}
+	p.referring = dialed != ""
 	m.conns[conn], m.strangers = p, append(m.strangers, p)
 	m.out.Send(conn, &Hello{Address: m.address, Zone: m.Zone, Key: p.key})
 	m.TalkedBytes += helloBytes
 	m.sendContacts(p)
 	m.sendStatus(p)
-	if len(m.strangers) > membership.MaxLinks {
+	m.askForCall(p)
+	if len(m.strangers) > m.overlay.MaxLinks() {
 		m.disconnect(m.strangers[0])
 	}
 }
@@ -255,6 +271,10 @@ func (m *Machine) onHello(p *Peer, hello *Hello) {
 		return
 	}
 	p.Address, p.Name, p.Zone, p.farKey = hello.Address, nameOf(p.Holder+hello.Address), hello.Zone, hello.Key
+	if p.Dialed == p.Address {
+		p.Reach = membership.Reached
+	}
+	m.nameOthers(p)
 	m.Peers, m.strangers = append(m.Peers, p), slices.DeleteFunc(m.strangers, func(other *Peer) bool { return other == p })
 	if loser := m.overlay.Add(m.Now, &p.Link); loser != nil {
 		m.disconnect(m.peerOf(loser))
@@ -296,6 +316,7 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 		p.unheardSince = 0
 	}
 	p.Status, p.WantedByPeer, p.statusAt, p.statusWall = *s, s.Wanted, m.Now, m.wall
+	m.overlay.SetReach(m.Now, &p.Link, s.Reach)
 	p.statusHead, p.Far = m.head, m.policy.Far(&m.View, p)
 	p.Weak = !p.Source && s.Share < m.tuning.RelayShare
 	p.tickStamp = max(p.tickStamp, s.TickStamp)
@@ -360,7 +381,7 @@ func (m *Machine) sendStatus(p *Peer) {
 	s := &Status{
 		Sent: m.wall, Probe: p.probe, Wanted: p.Wanted, Strands: p.wanted, TickStamp: m.tick.Stamp, OldestIndex: m.source.archive.FirstIndex,
 		Nearest: m.Nearest, Height: t.Height, Capacity: t.Capacity, Share: t.Share, Most: t.Most, Home: m.Home,
-		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere,
+		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere, Reach: m.Reach,
 	}
 	s.Load, s.Laggards = m.fed()
 	if p.statusAt > 0 {

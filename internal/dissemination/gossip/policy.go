@@ -45,6 +45,10 @@ type View struct {
 	Peers  []*Peer
 	// FormerCapacity is as in the Config.
 	FormerCapacity int
+	// Processors is as in the Config, and at least 1.
+	Processors int
+	// Reach says whether others can dial the node.
+	Reach membership.Reach
 	// Nearest is the shortest round trip to any neighbor.
 	Nearest time.Duration
 	// IntakeRate is the bytes a second that the node takes in or publishes.

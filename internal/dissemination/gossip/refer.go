@@ -7,6 +7,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/dissemination/membership"
 )
 
 const (
@@ -100,6 +102,9 @@ func (m *Machine) onRefer(asker *Peer, refer *Refer) {
 	}
 	var choices []choice
 	for _, p := range m.Peers {
+		if p.Reach != membership.Reached {
+			continue
+		}
 		q, offered := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p))
 		q = p.quote(q, refer.Lane, 1)
 		fit := offered && !p.Weak && q.hasRoom() && !slices.Contains(q.Path, asker.Name)

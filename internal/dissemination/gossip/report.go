@@ -47,6 +47,8 @@ type Report struct {
 	// Connected says that every lane of some track is fed.
 	Connected bool
 	HeldBytes int
+	// Shortage is what has long kept the node from serving more receivers.
+	Shortage  Shortage
 	Neighbors []NeighborReport
 	Readings  []estimate.Reading
 	// Decisions are the latest few, oldest first.
@@ -70,7 +72,7 @@ func (m *Machine) Report(now time.Duration) Report {
 	m.begin(now)
 	report := Report{
 		Counters: m.counters, HeldBytes: m.cache.bytes, Readings: m.policy.Readings(&m.View), Decisions: slices.Clone(m.decisions),
-		Connected: slices.ContainsFunc(m.offers(maxTracks), Offer.fed),
+		Shortage: m.lastingShortage(), Connected: slices.ContainsFunc(m.offers(maxTracks), Offer.fed),
 	}
 	for _, p := range m.Peers {
 		n := NeighborReport{Conn: p.conn, Address: p.Address, Source: p.Source, RoundTrip: p.RoundTrips.Mean(), UnackedBytes: p.UnackedBytes}

@@ -82,6 +82,8 @@ type entry struct {
 	failures  int
 	// retryAt and shunnedUntil hold back dials; the second also turns calls away.
 	retryAt, shunnedUntil time.Duration
+	// spurnedUntil holds back those that would only fill the view.
+	spurnedUntil time.Duration
 	// shunnedSource says that it was a source that earned the shun. Anybody may
 	// have claimed a source's address.
 	shunnedSource bool

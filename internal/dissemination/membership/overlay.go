@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// MaxLinks bounds a node's links whatever its Goal says. Those beyond the first lastingLinks stay
-	// only while their other ends catch up. So children that have nowhere else to go cannot
-	// keep out for good one that needs what only this node has.
-	MaxLinks     = lastingLinks + 16
-	lastingLinks = 128
+	// LeastPlaces is how many lasting links any node has room for.
+	LeastPlaces = 128
+	// PassingLinks more are taken, and stay only while their other ends catch up. So children that
+	// have nowhere else to go cannot keep out for good one that needs what only this node has.
+	PassingLinks = 16
 	maxDials     = 16
 	// A node may open dialBurst links at once, and one more for each dialEvery.
 	// Handshakes are dear, so a fleet in trouble must not make itself busier.
@@ -36,6 +36,19 @@ const (
 	seedOdds = 32
 )
 
+// Reach says whether calls to a node's address get through. Only an address that has been reached is
+// kept in a book or passed on, since any other may be private, and lead into the caller's own network.
+type Reach int
+
+// The zero value is also that of a node whose release does not tell.
+const (
+	Reached Reach = iota
+	// Untried awaits its first call.
+	Untried
+	// Unreachable has asked for one in vain, and can link only to those whom it dials.
+	Unreachable
+)
+
 // Link is one open connection, as membership sees it.
 type Link struct {
 	// Contact's Distance is the shortest round trip measured, or Unknown.
@@ -46,6 +59,8 @@ type Link struct {
 	// Dialed is the address that this node called, if it did.
 	Dialed string
 	Since  time.Duration
+	// Reach is that of its Address. After Add, only SetReach changes it.
+	Reach Reach
 	// InUse and WantedByPeer keep a link open; the owner maintains them.
 	InUse, WantedByPeer bool
 	// CatchingUp says that the other end is being sent what it has missed. The owner maintains that too.
@@ -66,6 +81,8 @@ type Goal struct {
 	Near, Random int
 	// Most is the number of links above which idle ones are closed.
 	Most int
+	// MostGuests is the same for links to nodes that have not been reached, and have few others to turn to.
+	MostGuests int
 	// ExploreEvery is how often a random link is replaced.
 	ExploreEvery time.Duration
 	// SeedEvery is how often a node in need calls one more seed or source.
@@ -76,6 +93,9 @@ type Goal struct {
 	AllSeeds bool
 	// Content makes do with the near and random links that there are.
 	Content bool
+	// Guest is for a node that has not been reached. It leaves the sources to those who know no relay,
+	// and does not soon call again where it has lost a link.
+	Guest bool
 }
 
 type dial struct {
@@ -86,11 +106,17 @@ type dial struct {
 
 // Overlay decides which links a node has.
 type Overlay struct {
-	self, holder         string
-	zone                 Zone
-	book                 book
-	random               *rand.Rand
-	links                []*Link
+	self, holder string
+	zone         Zone
+	book         book
+	random       *rand.Rand
+	links        []*Link
+	// linksAt counts them by their Address, and by what was Dialed.
+	linksAt map[string]int
+	// places is how many lasting links there is room for.
+	places int
+	// guest is that of the latest Goal.
+	guest                bool
 	dials                []dial
 	exploredAt, seededAt time.Duration
 	// neededAt is when the present need began. Calls to seeds thin out from there.
@@ -101,7 +127,7 @@ type Overlay struct {
 
 // New returns the Overlay of a holder's node at the address self.
 func New(now time.Duration, self, holder string, zone Zone, seeds []string, random *rand.Rand) *Overlay {
-	o := &Overlay{self: self, holder: holder, zone: zone, random: random, book: book{index: map[string]*entry{}, random: random}}
+	o := &Overlay{self: self, holder: holder, zone: zone, random: random, linksAt: map[string]int{}, places: LeastPlaces, book: book{index: map[string]*entry{}, random: random}}
 	o.book.seeds, o.exploredAt, o.seededAt, o.neededAt = len(seeds), now, now-shunFor, now
 	for _, address := range seeds {
 		if address != self {
@@ -109,6 +135,26 @@ func New(now time.Duration, self, holder string, zone Zone, seeds []string, rand
 		}
 	}
 	return o
+}
+
+// SetPlaces says how many lasting links there is room for, if that is more than LeastPlaces.
+func (o *Overlay) SetPlaces(places int) { o.places = max(places, LeastPlaces) }
+
+// MaxLinks bounds the node's links whatever its Goal says.
+func (o *Overlay) MaxLinks() int { return o.places + PassingLinks }
+
+// Full reports that a further link would have no lasting place.
+func (o *Overlay) Full() bool { return len(o.links) >= o.places }
+
+// SetReach notes what has been learned of a link's address. One that has been reached stays so.
+func (o *Overlay) SetReach(now time.Duration, link *Link, reach Reach) {
+	if link.Reach == Reached {
+		return
+	}
+	link.Reach = reach
+	if reach == Reached {
+		o.book.add(now, link.Address)
+	}
 }
 
 // SetSeeds replaces the seeds. Those before stay as ordinary contacts.
@@ -167,8 +213,9 @@ func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most in
 func (o *Overlay) Sample() []Contact {
 	const each = MaxContacts / 4
 	contacts := make([]Contact, 0, 3*each)
-	for _, i := range o.random.Perm(len(o.links))[:min(each, len(o.links))] {
-		contacts = append(contacts, o.links[i].Contact)
+	reached := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return l.Reach != Reached })
+	for _, i := range o.random.Perm(len(reached))[:min(each, len(reached))] {
+		contacts = append(contacts, reached[i].Contact)
 	}
 	for _, i := range o.random.Perm(len(o.book.entries))[:min(2*each, len(o.book.entries))] {
 		if e := o.book.entries[i]; e.failures == 0 && e.shunnedUntil == 0 {
@@ -189,12 +236,15 @@ func (o *Overlay) Add(now time.Duration, link *Link) *Link {
 		return link
 	}
 	// A certificate proves a source. An address is only what the other end says.
-	e := o.book.add(now, link.Address)
+	if link.Reach == Reached {
+		o.book.add(now, link.Address)
+	}
+	e := cmp.Or(o.book.index[link.Address], &entry{})
 	if e.shunnedUntil > now && e.shunnedHolder == link.Holder && (!link.Source || e.shunnedSource) {
 		return link
 	}
 	var displaced *Link
-	if len(o.links) >= MaxLinks {
+	if len(o.links) >= o.MaxLinks() {
 		if displaced = o.oldestIdle(now); displaced == nil {
 			return link
 		}
@@ -216,7 +266,17 @@ func (o *Overlay) Add(now time.Duration, link *Link) *Link {
 		}
 	}
 	o.links = append(o.links, link)
+	o.countLink(link, 1)
 	return cmp.Or(twin, displaced)
+}
+
+func (o *Overlay) countLink(link *Link, change int) {
+	for _, address := range [...]string{link.Address, link.Dialed} {
+		o.linksAt[address] += change
+		if o.linksAt[address] == 0 {
+			delete(o.linksAt, address)
+		}
+	}
 }
 
 // oldestIdle returns a link whose other end has had the time to ask for something and has not, or nil.
@@ -245,7 +305,10 @@ func (o *Overlay) replaces(link, twin *Link) bool {
 
 // Remove forgets a link, whether or not Add took it.
 func (o *Overlay) Remove(now time.Duration, link *Link) {
-	o.links = slices.DeleteFunc(o.links, func(l *Link) bool { return l == link })
+	if i := slices.Index(o.links, link); i >= 0 {
+		o.links = slices.Delete(o.links, i, i+1)
+		o.countLink(link, -1)
+	}
 	if link.Address == "" && link.Dialed != "" {
 		o.DialFailed(now, link.Dialed)
 	}
@@ -253,6 +316,9 @@ func (o *Overlay) Remove(now time.Duration, link *Link) {
 	for _, address := range [...]string{link.Address, link.Dialed} {
 		if e := o.book.index[address]; e != nil {
 			e.retryAt = max(e.retryAt, now+o.jitter(probation))
+			if o.guest && !link.InUse {
+				e.spurnedUntil = now + o.jitter(shunFor)
+			}
 		}
 	}
 }
@@ -274,8 +340,10 @@ func (o *Overlay) Shun(now time.Duration, link *Link) {
 
 // DialFailed reports that a dial came to nothing.
 func (o *Overlay) DialFailed(now time.Duration, address string) {
+	if o.calling(address) {
+		o.paidUntil -= dialEvery // there was no handshake
+	}
 	o.EndDial(address)
-	o.paidUntil -= dialEvery // there was no handshake
 	if e := o.book.index[address]; e != nil {
 		e.failures++
 		e.retryAt = now + o.jitter(probation/4<<min(e.failures, 3))
@@ -304,6 +372,7 @@ func (o *Overlay) jitter(d time.Duration) time.Duration {
 // links to close. A node that is in need, because its stream has stopped or no
 // neighbor has what it lacks, goes back to the seeds even if its view is full.
 func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []string, closes []*Link) {
+	o.guest = goal.Guest
 	for _, l := range o.links {
 		o.measure(l)
 	}
@@ -330,7 +399,7 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 	if goal.AllSeeds {
 		o.dial(now, o.book.pick(func(e *entry) bool { return e.seed && o.callable(now, e) }), nearby)
 	}
-	ordinary := func(e *entry) bool { return !e.seed && o.callable(now, e) }
+	ordinary := func(e *entry) bool { return !e.seed && e.spurnedUntil <= now && o.callable(now, e) }
 	for !goal.Content && random < goal.Random && o.dial(now, o.book.pick(ordinary), atRandom) {
 		random++
 	}
@@ -392,7 +461,7 @@ func (o *Overlay) seekSources(now time.Duration, wanted int) {
 func (o *Overlay) seekNear(now time.Duration, goal Goal, near int, farthest time.Duration) {
 	// A few at a time, since each new link may tell of nearer ones.
 	for range 3 {
-		e := o.nearest(now, func(e *entry) bool { return !e.seed || e.Distance < Unknown })
+		e := o.nearest(now, func(e *entry) bool { return (!e.seed || e.Distance < Unknown) && e.spurnedUntil <= now })
 		if e == nil && near < goal.Random { // nobody has told of anybody yet
 			e = o.nearest(now, (*entry).pinned)
 		}
@@ -408,7 +477,11 @@ func (o *Overlay) seekNear(now time.Duration, goal Goal, near int, farthest time
 }
 
 // span is a contact's distance, with all in another zone beyond all in this one.
+// To a guest, a relay that is as far as a source is clearly nearer.
 func (o *Overlay) span(c Contact) time.Duration {
+	if o.guest && c.Source {
+		c.Distance = 3*c.Distance + 2*indifference
+	}
 	if o.zone.Apart(c.Zone) {
 		return 4*Unknown + 4*c.Distance
 	}
@@ -426,6 +499,8 @@ func (o *Overlay) choose(goal Goal) (near, random int, farthest time.Duration) {
 		if l.random = l.random && random < goal.Random; l.random {
 			l.Wanted = true
 			random++
+		} else if l.Reach == Unreachable && l.Weak { // it could neither feed this node, nor be called again
+			l.Wanted = false
 		} else {
 			ranked = append(ranked, l)
 		}
@@ -451,27 +526,48 @@ func (o *Overlay) choose(goal Goal) (near, random int, farthest time.Duration) {
 // surplus returns the idle links that neither end wants, those that cannot last and, in
 // a view that is too large, the farthest of those that only the other end wants.
 func (o *Overlay) surplus(now time.Duration, goal Goal) []*Link {
-	var unwanted, tolerated []*Link
+	var unwanted, tolerated, idleGuests []*Link
+	guests := 0
 	for i, l := range o.byClaim() {
+		if l.Reach != Reached {
+			guests++
+		}
 		switch {
 		case now-l.Since < probation+2*l.Distance:
-		case i >= lastingLinks && !l.CatchingUp && !l.Source:
+		case i >= o.places && !l.CatchingUp && !l.Source:
 			unwanted = append(unwanted, l)
 		case l.Wanted || l.InUse:
+		case l.WantedByPeer && l.Reach != Reached:
+			idleGuests = append(idleGuests, l)
 		case l.WantedByPeer:
 			tolerated = append(tolerated, l)
 		default:
 			unwanted = append(unwanted, l)
 		}
 	}
-	slices.SortStableFunc(tolerated, func(a, b *Link) int { return cmp.Compare(b.Distance, a.Distance) })
-	excess := max(len(o.links)-len(unwanted)-goal.Most, 0)
-	return append(unwanted, tolerated[:min(excess, len(tolerated))]...)
+	others := len(o.links) - guests
+	for _, l := range unwanted {
+		if l.Reach == Reached {
+			others--
+		} else {
+			guests--
+		}
+	}
+	return slices.Concat(unwanted, farthest(tolerated, others-goal.Most), farthest(idleGuests, guests-goal.MostGuests))
+}
+
+// farthest returns up to so many of some links.
+func farthest(links []*Link, count int) []*Link {
+	if count <= 0 {
+		return nil
+	}
+	slices.SortStableFunc(links, func(a, b *Link) int { return cmp.Compare(b.Distance, a.Distance) })
+	return links[:min(count, len(links))]
 }
 
 // byClaim orders the links by their claim to a lasting place: by age, but first those that may have no other parent.
 func (o *Overlay) byClaim() []*Link {
-	if len(o.links) <= lastingLinks {
+	if len(o.links) <= o.places {
 		return o.links
 	}
 	sole := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return !l.Sole })
@@ -493,13 +589,14 @@ func (o *Overlay) nearest(now time.Duration, fits func(*entry) bool) *entry {
 }
 
 func (o *Overlay) callable(now time.Duration, e *entry) bool {
-	calling := slices.ContainsFunc(o.dials, func(d dial) bool { return d.address == e.Address })
-	return e.retryAt <= now && (e.shunnedUntil <= now || e.Source && !e.shunnedSource) && !calling && !o.linked(e)
+	return e.retryAt <= now && (e.shunnedUntil <= now || e.Source && !e.shunnedSource) && !o.calling(e.Address) && !o.linked(e)
 }
 
-func (o *Overlay) linked(e *entry) bool {
-	return slices.ContainsFunc(o.links, func(l *Link) bool { return l.Address == e.Address || l.Dialed == e.Address })
+func (o *Overlay) calling(address string) bool {
+	return slices.ContainsFunc(o.dials, func(d dial) bool { return d.address == address })
 }
+
+func (o *Overlay) linked(e *entry) bool { return o.linksAt[e.Address] > 0 }
 
 // purpose is what a dial is for.
 type purpose int
@@ -513,7 +610,7 @@ const (
 
 func (o *Overlay) dial(now time.Duration, e *entry, why purpose) bool {
 	// Dials to dead nodes linger, and must leave room for a seed.
-	if e == nil || len(o.dials) >= maxDials && !e.pinned() || len(o.dials)+len(o.links) >= lastingLinks {
+	if e == nil || len(o.dials) >= maxDials && !e.pinned() || len(o.dials)+len(o.links) >= o.places {
 		return false
 	}
 	burst := dialBurst * dialEvery

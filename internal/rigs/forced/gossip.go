@@ -39,9 +39,9 @@ var (
 	relayShareKnob     = knob("gossip_relay_slots", 0, 100)
 	leafShareKnob      = knob("gossip_leaf_slots", 0, 100)
 	weightKnob         = knob("gossip_weight", 0, 10000)
-	nearKnob           = knob("gossip_near_neighbors", 0, membership.MaxLinks)
-	randomKnob         = knob("gossip_random_neighbors", 0, membership.MaxLinks)
-	mostKnob           = knob("gossip_most_neighbors", 0, membership.MaxLinks)
+	nearKnob           = knob("gossip_near_neighbors", 0, membership.LeastPlaces+membership.PassingLinks)
+	randomKnob         = knob("gossip_random_neighbors", 0, membership.LeastPlaces+membership.PassingLinks)
+	mostKnob           = knob("gossip_most_neighbors", 0, membership.LeastPlaces+membership.PassingLinks)
 	// The shares are the odds of a push to a child, of a push to any other
 	// neighbor, of a price being drawn blindly, and of a neighbor counting as in another zone.
 	pushKnob  = knob("gossip_push_share", 0, 1)

@@ -30,11 +30,20 @@ type talk struct {
 	at   time.Duration
 }
 
+// talkBudget is in bytes a second.
+func (p *Policy) talkBudget() float64 { return talkShare * max(p.uplink.capacity, firstGuess) }
+
+// statusEvery returns the time between statuses that can wait. Each neighbor gets its turn as soon in a hub's large view as in a usual one.
+func (p *Policy) statusEvery(v *gossip.View) time.Duration {
+	least := leastStatusEvery * usualLinks / time.Duration(max(len(v.Peers), usualLinks))
+	return min(max(time.Duration(float64(time.Second)*statusBytes/statusShare/p.uplink.capacity), least), mostStatusEvery)
+}
+
 func (p *Policy) tuneTalk(v *gossip.View, t *gossip.Tuning) {
 	if v.Source { // everybody's last resort turns nobody away
 		return
 	}
-	budget := talkShare * max(p.uplink.capacity, firstGuess)
+	budget := p.talkBudget()
 	step := max(budget*talkAhead.Seconds(), leastTalkStep)
 	debt := p.talk.debt + float64(v.TalkedBytes) - budget*(v.Now-p.talk.at).Seconds()
 	p.talk = talk{min(max(debt, 0), float64(gossip.Mute+1)*step), v.Now}

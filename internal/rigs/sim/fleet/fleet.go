@@ -53,6 +53,8 @@ type Options struct {
 	OneSeed bool
 	// Undialable is the share of the receivers that no call reaches, as behind NAT.
 	Undialable float64
+	// Sockets, if set, is how many connections with other nodes each may have open.
+	Sockets int
 	// Bad is how many of the busiest receivers turn bad in each way, a quarter
 	// into the run.
 	Bad map[Vice]int

@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,6 +23,8 @@ const (
 	decodeBelow = 64
 	// driftParts bounds a clock's drift: one part in so many, either way.
 	driftParts = 10_000
+	// usualSockets is what a node may have open to other nodes under the systemd unit.
+	usualSockets = 16384
 )
 
 // node is a core or a receiver, across its restarts. It is its machine's driver.
@@ -115,6 +119,7 @@ func (n *node) boot() {
 	n.life.Machine = gossip.New(0, gossip.Config{
 		Address: n.Name, Seeds: f.seeds(), Zone: f.scenario.Zone(n.Member), Source: n.Kind == scenario.Core,
 		Policy: n.life.policy, Rand: random, Actions: n, Spool: n.newSpool(),
+		Processors: int(math.Ceil(n.host.processors)), Sockets: cmp.Or(f.options.Sockets, usualSockets),
 	})
 	if n.Kind == scenario.Receiver {
 		n.number = 0

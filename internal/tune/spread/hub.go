@@ -1,0 +1,81 @@
+package spread
+
+// A hub is a receiver that feeds many, because they are far weaker or cannot be dialed. Nobody tells it so.
+//
+// Signal: the uplinks and loads of the neighbors in the zone that can be dialed, and the node's processors.
+// Action: a node with guests, which are neighbors that cannot be dialed, takes its part of what all around it feed.
+// Sources feed few while a hub has room. A guest keeps few links, and those whom it dials keep them open.
+// Bound: what the node's uplink and processors can carry.
+// It settles because a child that moves leaves the sum of the loads as it was.
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/dissemination/membership"
+)
+
+const (
+	// hubShare is the share, in lanes, above which a node is a hub.
+	hubShare = 32
+	// shareBesideHubs lets a source feed two hubs.
+	shareBesideHubs = 2 * gossip.Lanes
+	// A piece takes a processor pieceCost and byteCost for each child, as bench/hub measures it. Pieces can fill processorFill of the time.
+	pieceCost, byteCost, processorFill = 30e-6, 0.4e-9, 0.8
+	// A guest's near links leave two to spare, even if each lane has another parent.
+	guestNear, guestRandom = gossip.Lanes + 2, 1
+	guestExploreEvery      = time.Minute
+)
+
+// processorLanes returns how many lanes of so many bytes a second the node has the time to feed.
+func processorLanes(v *gossip.View, laneRate float64) float64 {
+	return processorFill * float64(v.Processors) / (pieceCost*v.BlockRate/gossip.Lanes + byteCost*laneRate)
+}
+
+func isGuest(p *gossip.Peer) bool { return p.Reach == membership.Unreachable }
+
+// shareOfGuests returns the part that an uplink should have of the lanes that are fed around it, or 0 on a node without guests.
+// The neighbors' mean uplink says too little there: a guest's is of no use to other guests, and a hub knows few of the others' guests.
+func shareOfGuests(v *gossip.View, own float64) float64 {
+	if !slices.ContainsFunc(v.Peers, isGuest) {
+		return 0
+	}
+	load, supply := v.Load, own
+	for _, p := range v.Peers {
+		if p.Far || p.Reach != membership.Reached {
+			continue
+		}
+		load += p.Status.Load
+		if !p.Source || v.Source {
+			supply += float64(p.Status.Capacity)
+		}
+	}
+	return spareShare * float64(load) / 100 * own / supply
+}
+
+// sourceShare returns that of a source, given what a relay's would be.
+func sourceShare(v *gossip.View, relayShare, own float64) float64 {
+	share := min(relayShare, hubShare) * sourceWeight
+	if slices.ContainsFunc(v.Peers, isHubWithRoom) {
+		return min(share, shareBesideHubs)
+	}
+	return max(share, shareOfGuests(v, own))
+}
+
+func isHubWithRoom(p *gossip.Peer) bool {
+	s := &p.Status
+	return !p.Source && !p.Far && p.Reach == membership.Reached && s.Share > 100*hubShare && s.Load < s.Most*3/4
+}
+
+// tuneLinks sizes the view of a guest, and of those whom guests dial.
+func (p *Policy) tuneLinks(v *gossip.View, o *membership.Goal) {
+	o.MostGuests = max(int(p.talkBudget()/linkRate), o.Most)
+	if p.share > hubShare {
+		o.Most = o.MostGuests
+	}
+	if v.Reach != membership.Reached {
+		o.Guest, o.ExploreEvery = true, guestExploreEvery
+		o.Near, o.Random = min(o.Near, guestNear), guestRandom
+	}
+}
