@@ -180,12 +180,8 @@ type Errand struct {
 	Index, Number, Until uint64
 }
 
-// MaxFillerBytes bounds a Filler, and MaxTrainBytes those that go at once.
-const (
-	MaxFillerBytes = 128 << 10
-	trainLength    = 4
-	MaxTrainBytes  = trainLength * MaxFillerBytes
-)
+// MaxFillerBytes bounds a Filler.
+const MaxFillerBytes = 128 << 10
 
 // kinds makes a message of each kind, by the byte that stands for it on the wire.
 var kinds = [...]func() Message{

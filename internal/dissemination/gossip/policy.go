@@ -194,6 +194,8 @@ type Tuning struct {
 	RelayShare, LeafShare int
 	// FillerBytes, unless 0, are to be sent now to time the uplink.
 	FillerBytes int
+	// TrainLength asks that they be spread over so many neighbors, since a few have far less downlink than this uplink.
+	TrainLength int
 	// Flood has Push asked about neighbors that did not subscribe.
 	Flood bool
 	// Margin is by how much another parent must be cheaper, and Review how often

@@ -14,6 +14,8 @@ import (
 const (
 	// maxReferrals is how many nodes a referral names.
 	maxReferrals = 6
+	// fewestHubs leave a choice when one has died.
+	fewestHubs = 3
 	// canvassEvery is the least time between a track's canvasses.
 	canvassEvery = 250 * time.Millisecond
 )
@@ -36,17 +38,24 @@ func (m *Machine) dueAgain(b *backoff, least time.Duration) bool {
 
 // lacksRelays reports that few of the neighbors in the zone could stand in for a parent. If
 // the node waited until it needs one, it would overload the weak ones, or import.
+// One that cannot be dialed hears of a new hub in no other way, and does not count on sources.
 func (m *Machine) lacksRelays() bool {
-	relays, weak := 0, 0
+	relays, weak, sources := 0, 0, 0
 	for _, p := range m.Peers {
 		switch {
 		case p.Far || p.suspect:
 		case p.Weak:
 			weak++
+		case p.Source:
+			sources++
 		default:
 			relays++
 		}
 	}
+	if m.Reach == membership.Unreachable && relays < fewestHubs {
+		return true
+	}
+	relays += sources
 	return weak > relays && 2*relays <= m.tuning.Overlay.Near
 }
 

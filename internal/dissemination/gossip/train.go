@@ -15,6 +15,9 @@ const (
 	// A late neighbor needs all that its line has to spare, and its queue would spoil the timing.
 	// It gets a filler only from a node that has just started, or has sent none for longestUntimed.
 	longestUntimed = 16 * time.Second
+	// A train has up to shortTrain fillers. A long one, whose fillers are small, has up to longestTrain.
+	shortTrain, longestTrain = 4, 256
+	leastLongTrainFiller     = leastTimedBytes / 4
 )
 
 // train is the latest fillers that went together, to several neighbors, so that no one's downlink passes for
@@ -29,11 +32,24 @@ type train struct {
 	shared time.Duration
 }
 
+// MostTrainBytes bounds the fillers that go at once to so many neighbors.
+func MostTrainBytes(length int) int {
+	return max(shortTrain*MaxFillerBytes, min(length, longestTrain)*leastTimedBytes)
+}
+
+// trainLength returns how many neighbors share a train of so many bytes, at most.
+func (m *Machine) trainLength(bytes int) int {
+	if long := min(m.tuning.TrainLength, longestTrain, bytes/leastLongTrainFiller); long > shortTrain {
+		return long
+	}
+	return min(shortTrain, 1+bytes/leastTimedBytes)
+}
+
 // sendTrain times the uplink with fillers, on short links that await no Ack.
 func (m *Machine) sendTrain() {
-	bytes, t := min(m.tuning.FillerBytes, MaxTrainBytes), &m.uplink.train
+	bytes, t := min(m.tuning.FillerBytes, MostTrainBytes(m.tuning.TrainLength)), &m.uplink.train
 	underWay := t.left > 0 && m.wall-t.at < trainPatience
-	if bytes <= 0 || underWay || m.overdueLinks() > 1 { // on a jammed uplink, it would hold up the links that are clear
+	if bytes <= 0 || underWay || m.overdueLinks() > 1+m.tuning.TrainLength/8 { // on a jammed uplink, it would hold up the links that are clear
 		return
 	}
 	needed := m.isNew() || m.wall-t.at > longestUntimed
@@ -46,7 +62,7 @@ func (m *Machine) sendTrain() {
 	}
 	m.random.Shuffle(len(idle), func(i, j int) { idle[i], idle[j] = idle[j], idle[i] })
 	slices.SortStableFunc(idle, func(a, b *Peer) int { return cmp.Compare(m.unfitness(a), m.unfitness(b)) })
-	idle = idle[:min(len(idle), trainLength, 1+bytes/leastTimedBytes)]
+	idle = idle[:min(len(idle), m.trainLength(bytes))]
 	for _, to := range slices.Backward(idle) {
 		each := min(bytes/len(idle), MaxFillerBytes)
 		m.book(to, Need{}, each)
@@ -92,13 +108,17 @@ func (m *Machine) unfitness(p *Peer) int {
 	return bits.Len64(uint64(delay))
 }
 
-// acked turns the delivery of a train's last filler into that of the train.
+// acked turns the delivery of a train's last filler into that of the train. Among many neighbors some
+// are always slow or dead, so a long train ends once three quarters have come.
 func (t *train) acked(d *Delivery) {
 	t.shared, t.left = max(t.shared, d.Shared), t.left-1
-	switch t.left {
-	case 1:
-		t.took = d.Took * time.Duration(t.fillers) / time.Duration(t.fillers-1)
-	case 0:
+	whole := d.Took * time.Duration(t.fillers) / time.Duration(t.fillers-t.left)
+	switch {
+	case t.fillers > shortTrain && t.left == t.fillers/4:
+		d.Ahead, d.Shared, d.Took, t.left = t.ahead, t.shared, whole, 0
+	case t.left == 1:
+		t.took = whole
+	case t.left == 0:
 		d.Ahead, d.Shared = t.ahead, t.shared
 		if t.took > 0 {
 			d.Took = min(d.Took, t.took)

@@ -194,7 +194,7 @@ func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most in
 	var dials []string
 	for _, i := range o.random.Perm(len(contacts)) {
 		e := o.book.index[contacts[i].Address]
-		if e == nil || len(o.dials) >= most {
+		if e == nil || len(o.dials) >= most || e.Source && e.spurnedUntil > now {
 			continue
 		}
 		// Two that are about as far from a third may well be near each other.

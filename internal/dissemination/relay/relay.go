@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/server/press"
+	"tidewater.example/tidewater/internal/server/quota"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/tune/spread"
 )
@@ -64,6 +66,8 @@ type Relay struct {
 	tasks   sync.WaitGroup
 	source  *source      // nil on a receiver
 	spool   *spool.Spool // nil on a core, and without a disk
+	// sockets is how many connections with other nodes the process may have open.
+	sockets int
 	// progress is told how far the stream reaches.
 	progress *progress.Board
 	// transitBytes is what maxTransitBytes bounds.
@@ -125,11 +129,16 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	if config.Trace == nil {
 		config.Trace = func(trace.Event) {}
 	}
+	limits, err := quota.ProcessLimits()
+	if err != nil {
+		return nil, err
+	}
 	buffers, err := arena.New(arenaBytes)
 	if err != nil {
 		return nil, err
 	}
 	r := &Relay{
+		sockets:  limits.Nodes,
 		arena:    buffers,
 		progress: progress.NewBoard(),
 		config:   config,
@@ -187,6 +196,8 @@ func (r *Relay) newMachine(now time.Duration) {
 		Spool:   r.machineSpool(),
 
 		FormerCapacity: r.config.FormerUplink,
+		Processors:     runtime.GOMAXPROCS(0),
+		Sockets:        r.sockets,
 	})
 }
 

@@ -85,6 +85,9 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 		}
 		s.Neighbors = append(s.Neighbors, neighbor)
 	}
+	if report.Shortage != gossip.NoShortage {
+		s.Warnings = append(s.Warnings, shortageWarning(report.Shortage, r.config.Node.Zone()))
+	}
 	node.AddReadings(s, report.Readings)
 	for _, d := range report.Decisions {
 		s.Decisions = append(s.Decisions, &v1.Decision{Time: timestamppb.New(r.started.Add(d.At)), Text: d.What + ": " + d.Why})
@@ -111,6 +114,19 @@ func (r *Relay) Describe(s *v1.NodeStatus) {
 	case r.epoch.Number == 0 || now-r.heardAt > stream.Promise || r.hasOnlyFirstWord():
 		s.WaitingFor = "waiting for word from a majority of the cores: check their status, and the network between here and there"
 	}
+}
+
+// shortageWarning says that the fleet needs more receivers that others can dial, and where.
+func shortageWarning(shortage gossip.Shortage, zone string) string {
+	lack, remedy := "feeds all the receivers that its uplink and processors allow", "a wider uplink or more processors"
+	if shortage == gossip.ShortOfLinks {
+		lack, remedy = "has all the links that its processors and open files allow", "more processors or open files"
+	}
+	where := "near it"
+	if zone != "" {
+		where = "in the zone " + zone
+	}
+	return fmt.Sprintf("this node %s: add a receiver %s that others can dial, or give this node %s", lack, where, remedy)
 }
 
 // undoneFrom judges an application's position as a subscription from there is judged. The caller holds the mutex.

@@ -68,6 +68,16 @@ func isHubWithRoom(p *gossip.Peer) bool {
 	return !p.Source && !p.Far && p.Reach == membership.Reached && s.Share > 100*hubShare && s.Load < s.Most*3/4
 }
 
+// trainLength returns how many neighbors the node may have to feed at once. Against fewer, it would time their downlinks.
+func (p *Policy) trainLength(v *gossip.View) (length int) {
+	for _, peer := range v.Peers {
+		if !peer.Far && (isGuest(peer) || p.share > hubShare) {
+			length++
+		}
+	}
+	return length
+}
+
 // tuneLinks sizes the view of a guest, and of those whom guests dial.
 func (p *Policy) tuneLinks(v *gossip.View, o *membership.Goal) {
 	o.MostGuests = max(int(p.talkBudget()/linkRate), o.Most)

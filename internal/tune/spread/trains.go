@@ -60,5 +60,5 @@ func (p *Policy) trainBytes(v *gossip.View) int {
 	}
 	length := min(max(trainTime, 4*u.noise), 2*trainTime)
 	rate := min(u.capacity, mostGrowth*u.trains.shown) // a remembered capacity may be that of another line
-	return int(min(max(rate*length.Seconds(), leastTrainBytes), gossip.MaxTrainBytes))
+	return int(min(max(rate*length.Seconds(), leastTrainBytes), float64(gossip.MostTrainBytes(p.trainLength(v)))))
 }

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
+	"tidewater.example/tidewater/internal/rigs/dispatch"
+	"tidewater.example/tidewater/internal/server/receiver"
+)
+
+// A command opens with the time at which it was submitted.
+const stampBytes = 8
+
+func stampOf(command []byte) time.Time {
+	return time.Unix(0, int64(binary.LittleEndian.Uint64(command)))
+}
+
+// submit sends dispatch commands at the rig's rate, until that fails.
+func (r *rig) submit(ctx context.Context, n *nodes) error {
+	client, err := tidewater.Dial(ctx, devcluster.CredentialsFile(n.Dir, devcluster.Client), []string{n.Nodes[0].Address()})
+	if err != nil {
+		return err
+	}
+	commands, began := dispatch.New(1, dispatch.Typical), time.Now()
+	for sent := 0; err == nil; sent++ {
+		due := began.Add(time.Duration(sent) * time.Second / time.Duration(r.Rate))
+		time.Sleep(time.Until(due))
+		stamp := binary.LittleEndian.AppendUint64(make([]byte, 0, stampBytes+1792), uint64(due.UnixNano()))
+		err = client.Send(ctx, commands.AppendNext(stamp), nil)
+	}
+	return err
+}
+
+// depots knows how far each has read.
+type depots struct {
+	mu sync.Mutex // guards the fields below
+	// latest is the stamp of each one's last command.
+	latest []time.Time
+	worst  time.Duration
+}
+
+func (r *rig) startDepots(ctx context.Context, n *nodes, fail func(error)) (*depots, error) {
+	names := make([]string, r.Depots)
+	for i := range names {
+		names[i] = "depot-" + strconv.Itoa(i+1)
+	}
+	if err := command(ctx, r.Program, append([]string{"issue", "receiver", "--authority", n.Dir}, names...)...); err != nil {
+		return nil, err
+	}
+	d, hub := &depots{latest: slices.Repeat([]time.Time{time.Now()}, r.Depots)}, n.Nodes[1].Address()
+	for i, name := range names {
+		config := tidewater.ReceiverConfig{
+			Credentials: devcluster.CredentialsFile(n.Dir, name), Seeds: []string{hub},
+			Listen: "127.0.0.1:0", Advertise: fmt.Sprintf("127.9.%d.%d:1", i/250, 1+i%250), // where nobody listens
+		}
+		depot, err := tidewater.StartReceiver(ctx, config, func(c *receiver.Config) { c.Node.Network = onlyTo{address: hub} })
+		if err != nil {
+			return nil, err
+		}
+		go func() { fail(d.read(ctx, i, depot)) }()
+	}
+	time.Sleep(r.Phase)
+	return d, nil
+}
+
+// read checks that a depot delivers every command in order, and notes how long each took.
+func (d *depots) read(ctx context.Context, i int, depot *tidewater.Receiver) error {
+	next := uint64(1)
+	for batch, err := range depot.SubscribeBatches(ctx, tidewater.From(next)) {
+		if err != nil {
+			return err
+		}
+		if batch[0].Index != next {
+			return fmt.Errorf("a depot got index %d in place of %d", batch[0].Index, next)
+		}
+		next += uint64(len(batch))
+		d.mu.Lock()
+		d.worst, d.latest[i] = max(d.worst, time.Since(stampOf(batch[0].Data))), stampOf(batch[len(batch)-1].Data)
+		d.mu.Unlock()
+	}
+	return errors.New("a depot's subscription has ended")
+}
+
+// takeWorst returns the longest wait since the last call, including those that have not ended.
+func (d *depots) takeWorst() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	worst := max(d.worst, time.Since(slices.MinFunc(d.latest, time.Time.Compare)))
+	d.worst = 0
+	return worst
+}
+
+// onlyTo is a network behind a firewall that lets calls to one address pass.
+type onlyTo struct {
+	transport.TCP
+	address string
+}
+
+func (n onlyTo) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address != n.address {
+		return nil, errors.New("the firewall forbids it")
+	}
+	return n.TCP.Dial(ctx, address)
+}

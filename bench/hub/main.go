@@ -1,0 +1,69 @@
+// Command hub times one hub and its depots after their core has paused, on Linux. The core and the hub are processes of a
+// given program. The depots are receivers in this process, which can dial only the hub, and which nobody can dial.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+type rig struct {
+	Program string        `help:"The tidewater program that runs the core and the hub." required:"" type:"existingfile"`
+	Depots  int           `help:"How many the hub feeds." default:"300"`
+	Rate    int           `help:"Dispatch commands a second." default:"4000"`
+	Pause   time.Duration `help:"How long the core is stopped." default:"800ms"`
+	Phase   time.Duration `help:"How long the warm-up and each measurement take." default:"5s"`
+	HubOn   string        `help:"The hub's processors, as taskset names them. Keep this command off them." default:"0,1"`
+	CoreOn  string        `help:"The core's processors." default:"2-5"`
+}
+
+func main() {
+	var r rig
+	kong.Parse(&r).FatalIfErrorf(r.run())
+}
+
+func (r *rig) run() error {
+	ctx, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	dir, err := os.MkdirTemp("", "hub")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	nodes, err := startNodes(r.Program, dir)
+	if err != nil {
+		return err
+	}
+	defer nodes.Stop()
+	err = errors.Join(pin(ctx, nodes.core, r.CoreOn), pin(ctx, nodes.hub, r.HubOn), nodes.Ready(ctx))
+	if err != nil {
+		return err
+	}
+	depots, err := r.startDepots(ctx, nodes, fail)
+	if err != nil {
+		return err
+	}
+	go func() { fail(r.submit(ctx, nodes)) }()
+	time.Sleep(r.Phase)
+
+	measure := func(what string) {
+		before := nodes.hubTime()
+		time.Sleep(r.Phase)
+		used := (nodes.hubTime() - before).Seconds() / r.Phase.Seconds()
+		fmt.Printf("%s: worst delivery %d ms; the hub takes %.2f processors and has had %d MB, and rates its uplink at %.0f MB/s\n",
+			what, depots.takeWorst().Milliseconds(), used, nodes.hubPeakBytes()/1e6, nodes.hubUplink()/1e6)
+	}
+	fmt.Printf("warm-up: worst delivery %d ms\n", depots.takeWorst().Milliseconds())
+	measure("calm")
+	nodes.core.Signal(syscall.SIGSTOP)
+	time.Sleep(r.Pause)
+	nodes.core.Signal(syscall.SIGCONT)
+	measure("after the pause")
+	return errors.Join(context.Cause(ctx), nodes.core.Exited(), nodes.hub.Exited())
+}
