@@ -26,7 +26,7 @@ func stampOf(command []byte) time.Time {
 }
 
 // submit sends dispatch commands at the rig's rate, until that fails.
-func (r *rig) submit(ctx context.Context, n *nodes) error {
+func (r *rig) submit(ctx context.Context, n *nodes, committed func(took time.Duration)) error {
 	client, err := tidewater.Dial(ctx, devcluster.CredentialsFile(n.Dir, devcluster.Client), []string{n.Nodes[0].Address()})
 	if err != nil {
 		return err
@@ -36,7 +36,7 @@ func (r *rig) submit(ctx context.Context, n *nodes) error {
 		due := began.Add(time.Duration(sent) * time.Second / time.Duration(r.Rate))
 		time.Sleep(time.Until(due))
 		stamp := binary.LittleEndian.AppendUint64(make([]byte, 0, stampBytes+1792), uint64(due.UnixNano()))
-		err = client.Send(ctx, commands.AppendNext(stamp), nil)
+		err = client.Send(ctx, commands.AppendNext(stamp), func(tidewater.Result) { committed(time.Since(due)) })
 	}
 	return err
 }
@@ -47,6 +47,8 @@ type depots struct {
 	// latest is the stamp of each one's last command.
 	latest []time.Time
 	worst  time.Duration
+	// commit is how long the latest command took to commit.
+	commit time.Duration
 }
 
 func (r *rig) startDepots(ctx context.Context, n *nodes, fail func(error)) (*depots, error) {
@@ -57,7 +59,7 @@ func (r *rig) startDepots(ctx context.Context, n *nodes, fail func(error)) (*dep
 	if err := command(ctx, r.Program, append([]string{"issue", "receiver", "--authority", n.Dir}, names...)...); err != nil {
 		return nil, err
 	}
-	d, hub := &depots{latest: slices.Repeat([]time.Time{time.Now()}, r.Depots)}, n.Nodes[1].Address()
+	d, hub := &depots{latest: make([]time.Time, r.Depots)}, n.Nodes[1].Address()
 	for i, name := range names {
 		config := tidewater.ReceiverConfig{
 			Credentials: devcluster.CredentialsFile(n.Dir, name), Seeds: []string{hub},
@@ -70,6 +72,9 @@ func (r *rig) startDepots(ctx context.Context, n *nodes, fail func(error)) (*dep
 		go func() { fail(d.read(ctx, i, depot)) }()
 	}
 	time.Sleep(r.Phase)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.latest = slices.Repeat([]time.Time{time.Now()}, r.Depots) // the load starts now
 	return d, nil
 }
 
@@ -89,6 +94,20 @@ func (d *depots) read(ctx context.Context, i int, depot *tidewater.Receiver) err
 		d.mu.Unlock()
 	}
 	return errors.New("a depot's subscription has ended")
+}
+
+func (d *depots) noteCommit(took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.commit = took
+}
+
+// lags returns how far the core is behind the submits, and how far the depots are.
+func (d *depots) lags() (commit, median, worst time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	stamps := slices.SortedFunc(slices.Values(d.latest), time.Time.Compare)
+	return d.commit, time.Since(stamps[len(stamps)/2]), time.Since(stamps[0])
 }
 
 // takeWorst returns the longest wait since the last call, including those that have not ended.

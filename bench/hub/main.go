@@ -20,6 +20,7 @@ type rig struct {
 	Pause   time.Duration `help:"How long the core is stopped." default:"800ms"`
 	Phase   time.Duration `help:"How long the warm-up and each measurement take." default:"5s"`
 	HubOn   string        `help:"The hub's processors, as taskset names them. Keep this command off them." default:"0,1"`
+	Trace   bool          `help:"Print a line for each second."`
 	CoreOn  string        `help:"The core's processors." default:"2-5"`
 }
 
@@ -49,7 +50,10 @@ func (r *rig) run() error {
 	if err != nil {
 		return err
 	}
-	go func() { fail(r.submit(ctx, nodes)) }()
+	go func() { fail(r.submit(ctx, nodes, depots.noteCommit)) }()
+	if r.Trace {
+		go trace(nodes, depots)
+	}
 	time.Sleep(r.Phase)
 
 	measure := func(what string) {
@@ -57,7 +61,7 @@ func (r *rig) run() error {
 		time.Sleep(r.Phase)
 		used := (nodes.hubTime() - before).Seconds() / r.Phase.Seconds()
 		fmt.Printf("%s: worst delivery %d ms; the hub takes %.2f processors and has had %d MB, and rates its uplink at %.0f MB/s\n",
-			what, depots.takeWorst().Milliseconds(), used, nodes.hubPeakBytes()/1e6, nodes.hubUplink()/1e6)
+			what, depots.takeWorst().Milliseconds(), used, nodes.hubPeakBytes()/1e6, uplinkOf(nodes.hubStatus())/1e6)
 	}
 	fmt.Printf("warm-up: worst delivery %d ms\n", depots.takeWorst().Milliseconds())
 	measure("calm")
@@ -66,4 +70,20 @@ func (r *rig) run() error {
 	nodes.core.Signal(syscall.SIGCONT)
 	measure("after the pause")
 	return errors.Join(context.Cause(ctx), nodes.core.Exited(), nodes.hub.Exited())
+}
+
+// trace tells a slow core, and depots that lack processors, from a slow hub.
+func trace(n *nodes, d *depots) {
+	var hubBefore, ownBefore time.Duration
+	for range time.Tick(time.Second) {
+		status, lanes := n.hubStatus(), 0
+		for _, neighbor := range status.GetNeighbors() {
+			lanes += len(neighbor.GetLanesOut())
+		}
+		commit, median, worst := d.lags()
+		hub, own := n.hubTime(), timeOf(os.Getpid())
+		fmt.Printf("commit %d lag %d to %d ms, lanes %d, %.0f MB/s, cpu %.1f, depots' %.1f\n", commit.Milliseconds(), median.Milliseconds(),
+			worst.Milliseconds(), lanes, uplinkOf(status)/1e6, (hub - hubBefore).Seconds(), (own - ownBefore).Seconds())
+		hubBefore, ownBefore = hub, own
+	}
 }

@@ -50,9 +50,9 @@ func command(ctx context.Context, program string, arguments ...string) error {
 	return nil
 }
 
-// hubNumber returns the number that comes so many words after a mark in one of the hub's files in /proc, or 0 once it has ended.
-func (n *nodes) hubNumber(file, mark string, words int) int {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", n.hub.PID(), file))
+// numberOf returns the number that comes so many words after a mark in one of a process's files in /proc, or 0 once it has ended.
+func numberOf(pid int, file, mark string, words int) int {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
 	_, rest, found := strings.Cut(string(text), mark)
 	if !found {
 		return 0
@@ -61,19 +61,21 @@ func (n *nodes) hubNumber(file, mark string, words int) int {
 	return number
 }
 
-// hubTime returns the processor time that the hub has used.
-func (n *nodes) hubTime() time.Duration {
+// timeOf returns the processor time that a process has used.
+func timeOf(pid int) time.Duration {
 	const user, system, tick = 11, 12, 10 * time.Millisecond
-	return time.Duration(n.hubNumber("stat", ")", user)+n.hubNumber("stat", ")", system)) * tick
+	return time.Duration(numberOf(pid, "stat", ")", user)+numberOf(pid, "stat", ")", system)) * tick
 }
 
-func (n *nodes) hubPeakBytes() int { return n.hubNumber("status", "VmHWM:", 0) << 10 }
+func (n *nodes) hubTime() time.Duration { return timeOf(n.hub.PID()) }
 
-// hubUplink returns the bytes a second that the hub takes its line to carry, or 0 if it does not answer.
-func (n *nodes) hubUplink() float64 {
+func (n *nodes) hubPeakBytes() int { return numberOf(n.hub.PID(), "status", "VmHWM:", 0) << 10 }
+
+// hubStatus returns nil if the hub does not answer.
+func (n *nodes) hubStatus() *v1.NodeStatus {
 	credentials, err := identity.Load(devcluster.CredentialsFile(n.Dir, devcluster.Operator))
 	if err != nil {
-		return 0
+		return nil
 	}
 	client := transport.HTTPClient(credentials, nil, identity.Receiver)
 	defer client.CloseIdleConnections()
@@ -81,9 +83,14 @@ func (n *nodes) hubUplink() float64 {
 	defer cancel()
 	response, err := tidewaterv1connect.NewStatusServiceClient(client, n.Nodes[1].API).Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
 	if err != nil {
-		return 0
+		return nil
 	}
-	for _, reading := range response.Msg.GetStatus().GetReadings() {
+	return response.Msg.GetStatus()
+}
+
+// uplinkOf returns the bytes a second that a node takes its line to carry.
+func uplinkOf(status *v1.NodeStatus) float64 {
+	for _, reading := range status.GetReadings() {
 		if reading.GetBasis() == "uplink_bytes_per_second" {
 			return reading.GetBasisValue()
 		}
