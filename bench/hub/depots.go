@@ -18,25 +18,22 @@ import (
 	"tidewater.example/tidewater/internal/server/receiver"
 )
 
-// A command opens with the time at which it was submitted.
-const stampBytes = 8
+// stamped begins a command with the time at which it is due.
+func stamped(due time.Time) []byte {
+	return binary.LittleEndian.AppendUint64(make([]byte, 0, 2<<10), uint64(due.UnixNano()))
+}
 
 func stampOf(command []byte) time.Time {
 	return time.Unix(0, int64(binary.LittleEndian.Uint64(command)))
 }
 
 // submit sends dispatch commands at the rig's rate, until that fails.
-func (r *rig) submit(ctx context.Context, n *nodes, committed func(took time.Duration)) error {
-	client, err := tidewater.Dial(ctx, devcluster.CredentialsFile(n.Dir, devcluster.Client), []string{n.Nodes[0].Address()})
-	if err != nil {
-		return err
-	}
+func (r *rig) submit(ctx context.Context, client *tidewater.Client, committed func(took time.Duration)) (err error) {
 	commands, began := dispatch.New(1, dispatch.Typical), time.Now()
 	for sent := 0; err == nil; sent++ {
 		due := began.Add(time.Duration(sent) * time.Second / time.Duration(r.Rate))
 		time.Sleep(time.Until(due))
-		stamp := binary.LittleEndian.AppendUint64(make([]byte, 0, stampBytes+1792), uint64(due.UnixNano()))
-		err = client.Send(ctx, commands.AppendNext(stamp), func(tidewater.Result) { committed(time.Since(due)) })
+		err = client.Send(ctx, commands.AppendNext(stamped(due)), func(tidewater.Result) { committed(time.Since(due)) })
 	}
 	return err
 }
@@ -71,11 +68,22 @@ func (r *rig) startDepots(ctx context.Context, n *nodes, fail func(error)) (*dep
 		}
 		go func() { fail(d.read(ctx, i, depot)) }()
 	}
-	time.Sleep(r.Phase)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.latest = slices.Repeat([]time.Time{time.Now()}, r.Depots) // the load starts now
 	return d, nil
+}
+
+// prime submits a command now and then, until all depots follow the stream.
+func (d *depots) prime(ctx context.Context, client *tidewater.Client) error {
+	const every, rounds = 500 * time.Millisecond, 20
+	for range rounds {
+		if _, err := client.Submit(ctx, stamped(time.Now())); err != nil {
+			return err
+		}
+		time.Sleep(every)
+		if d.takeWorst() < 2*every {
+			return nil
+		}
+	}
+	return errors.New("some depots get no commands")
 }
 
 // read checks that a depot delivers every command in order, and notes how long each took.

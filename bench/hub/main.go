@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 type rig struct {
@@ -50,7 +53,14 @@ func (r *rig) run() error {
 	if err != nil {
 		return err
 	}
-	go func() { fail(r.submit(ctx, nodes, depots.noteCommit)) }()
+	client, err := tidewater.Dial(ctx, devcluster.CredentialsFile(dir, devcluster.Client), []string{nodes.Nodes[0].Address()})
+	if err != nil {
+		return err
+	}
+	if err := depots.prime(ctx, client); err != nil {
+		return err
+	}
+	go func() { fail(r.submit(ctx, client, depots.noteCommit)) }()
 	if r.Trace {
 		go trace(nodes, depots)
 	}
@@ -75,6 +85,7 @@ func (r *rig) run() error {
 // trace tells a slow core, and depots that lack processors, from a slow hub.
 func trace(n *nodes, d *depots) {
 	var hubBefore, ownBefore time.Duration
+	var blockBefore uint64
 	for range time.Tick(time.Second) {
 		status, lanes := n.hubStatus(), 0
 		for _, neighbor := range status.GetNeighbors() {
@@ -82,8 +93,8 @@ func trace(n *nodes, d *depots) {
 		}
 		commit, median, worst := d.lags()
 		hub, own := n.hubTime(), timeOf(os.Getpid())
-		fmt.Printf("commit %d lag %d to %d ms, lanes %d, %.0f MB/s, cpu %.1f, depots' %.1f\n", commit.Milliseconds(), median.Milliseconds(),
-			worst.Milliseconds(), lanes, uplinkOf(status)/1e6, (hub - hubBefore).Seconds(), (own - ownBefore).Seconds())
-		hubBefore, ownBefore = hub, own
+		fmt.Printf("commit %d lag %d to %d ms, blocks %d, lanes %d, %.0f MB/s, cpu %.1f, depots' %.1f\n", commit.Milliseconds(), median.Milliseconds(),
+			worst.Milliseconds(), status.GetLastBlock()-blockBefore, lanes, uplinkOf(status)/1e6, (hub - hubBefore).Seconds(), (own - ownBefore).Seconds())
+		hubBefore, ownBefore, blockBefore = hub, own, status.GetLastBlock()
 	}
 }
