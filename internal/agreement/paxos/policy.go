@@ -78,6 +78,8 @@ type Fleet struct {
 	Uplink int
 	// HostDelay is how long the slower ones wait for a processor.
 	HostDelay time.Duration
+	// Spacing is the time between blocks that those with the most children need.
+	Spacing time.Duration
 }
 
 // Peer is what is known of one core.
