@@ -40,13 +40,12 @@ func (r *rig) run() error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	nodes, err := startNodes(r.Program, dir)
+	nodes, err := r.startNodes(dir)
 	if err != nil {
 		return err
 	}
 	defer nodes.Stop()
-	err = errors.Join(pin(ctx, nodes.core, r.CoreOn), pin(ctx, nodes.hub, r.HubOn), nodes.Ready(ctx))
-	if err != nil {
+	if err := nodes.Ready(ctx); err != nil {
 		return err
 	}
 	depots, err := r.startDepots(ctx, nodes, fail)

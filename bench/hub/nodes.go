@@ -26,20 +26,26 @@ type nodes struct {
 	core, hub *process.Process
 }
 
-func startNodes(program, dir string) (*nodes, error) {
-	if err := os.Setenv("GOMAXPROCS", "2"); err != nil { // theirs, since this process has started
+func (r *rig) startNodes(dir string) (*nodes, error) {
+	if err := os.Setenv("GOMAXPROCS", ""); err != nil { // so that each node goes by its own processors
 		return nil, err
 	}
 	// The program may be that of the last release.
-	c, err := devcluster.Start(devcluster.Config{Dir: dir, Program: program, Cores: 1, Receivers: new(1), Format: stream.Format6})
+	c, err := devcluster.Start(devcluster.Config{Dir: dir, Program: r.Program, Cores: 1, Receivers: new(1), Format: stream.Format6})
 	if err != nil {
 		return nil, err
 	}
+	for i, processors := range []string{r.CoreOn, r.HubOn} {
+		c.Processes[i].Kill()
+		c.Nodes[i].Argv = append([]string{"taskset", "--cpu-list", processors}, c.Nodes[i].Argv...)
+		pinned, err := devcluster.Launch(c.Dir, c.Nodes[i])
+		if err != nil {
+			c.Stop()
+			return nil, err
+		}
+		c.Processes[i] = pinned
+	}
 	return &nodes{c, c.Processes[0], c.Processes[1]}, nil
-}
-
-func pin(ctx context.Context, p *process.Process, processors string) error {
-	return command(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", processors, strconv.Itoa(p.PID()))
 }
 
 func command(ctx context.Context, program string, arguments ...string) error {

@@ -26,6 +26,7 @@ type timed struct {
 	flightBytes int
 	// ackedBefore is the uplink's ackedBytes when it left.
 	ackedBefore int
+	ownWait     time.Duration
 	ahead       flow.Ledger
 	need        Need
 }
@@ -159,6 +160,16 @@ func (m *Machine) mute(p *Peer) bool {
 	return len(p.timed) > 0 && min(m.wall-p.timed[0].at, m.Now-p.heardAt) > patience
 }
 
+// NoteSendWait reports that something on a connection has waited so long for this node's processor before it was written.
+// That is no evidence about the line. The driver says so before it passes on an Ack.
+func (m *Machine) NoteSendWait(conn Conn, wait time.Duration) {
+	if p := m.conns[conn]; p != nil {
+		for i := range p.timed {
+			p.timed[i].ownWait = max(p.timed[i].ownWait, wait)
+		}
+	}
+}
+
 // onAck reports whether an Ack was owed.
 func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	if len(p.timed) == 0 {
@@ -188,7 +199,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	p.longer, p.shared = longer, ack.Shared
 	d := Delivery{
-		Urgency: ack.Urgency, ArrivedAt: ack.Sent, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
+		Urgency: ack.Urgency, ArrivedAt: ack.Sent, OwnWait: t.ownWait, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
 		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
 		Need:   t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, Ahead: t.ahead, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
 	}

@@ -12,6 +12,10 @@ const (
 	hostSamples = 5
 	// A relay's host counts once more for each loadPerCount of its load, and mostCounts times at most.
 	loadPerCount, mostCounts = 200, 9
+	// HubShare is the share or load, in hundredths of a lane, above which a receiver is a hub.
+	HubShare = 100 * 8 * Lanes
+	// mostSpacing bounds what one receiver's word can add to everybody's wait.
+	mostSpacing = 20 * time.Millisecond
 )
 
 // Fleet is what a node's neighbors, sources apart, say of themselves. It is zero without any.
@@ -21,15 +25,18 @@ type Fleet struct {
 	// HostDelay is the wait for a processor that a quarter of them have at least. Those that relay
 	// count more often, since more pieces wait there.
 	HostDelay time.Duration
+	// Spacing is the longest that one of them, or the node itself, needs between blocks to pass each to all its children.
+	Spacing time.Duration
 }
 
 // Fleet returns the node's sample of the receivers.
 func (m *Machine) Fleet() Fleet {
 	var uplinks []int
 	var delays []time.Duration
+	spacing := m.tuning.Spacing
 	for _, p := range m.Peers {
 		if !p.Source && p.statusAt > 0 {
-			uplinks = append(uplinks, p.Status.Capacity)
+			uplinks, spacing = append(uplinks, p.Status.usualUplink()), max(spacing, p.Status.Spacing)
 			for range min(1+p.Status.Load/loadPerCount, mostCounts) {
 				delays = append(delays, p.Status.HostDelay)
 			}
@@ -40,7 +47,13 @@ func (m *Machine) Fleet() Fleet {
 	}
 	slices.Sort(uplinks)
 	slices.Sort(delays)
-	return Fleet{Uplink: weightedMedian(uplinks), HostDelay: delays[len(delays)*3/4]}
+	return Fleet{Uplink: weightedMedian(uplinks), HostDelay: delays[len(delays)*3/4], Spacing: min(spacing, mostSpacing)}
+}
+
+// usualUplink returns the part of a hub's uplink that two copies of the stream have, and all of any other relay's.
+func (s *Status) usualUplink() int {
+	const twoCopies = 2 * 100 * Lanes
+	return int(float64(s.Capacity) * twoCopies / float64(twoCopies+max(s.Load-HubShare, 0)))
 }
 
 // weightedMedian returns the first of some sorted values that brings their sum to half of the total.

@@ -88,6 +88,8 @@ type Status struct {
 	Offers []Offer
 	// Reach is the sender's own.
 	Reach membership.Reach
+	// Spacing is as in its Tuning.
+	Spacing time.Duration
 }
 
 // Subscribe asks for a lane from a position on, up to but without the block Until.
@@ -305,6 +307,7 @@ func (m *Status) fields(w *wire) {
 	}
 	w.numbers(&m.Elsewhere)
 	number(w, &m.Reach, uint64(membership.Unreachable))
+	w.spans(&m.Spacing)
 }
 
 func (m *Subscribe) fields(w *wire) {

@@ -381,7 +381,7 @@ func (m *Machine) sendStatus(p *Peer) {
 	s := &Status{
 		Sent: m.wall, Probe: p.probe, Wanted: p.Wanted, Strands: p.wanted, TickStamp: m.tick.Stamp, OldestIndex: m.source.archive.FirstIndex,
 		Nearest: m.Nearest, Height: t.Height, Capacity: t.Capacity, Share: t.Share, Most: t.Most, Home: m.Home,
-		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere, Reach: m.Reach,
+		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere, Reach: m.Reach, Spacing: t.Spacing,
 	}
 	s.Load, s.Laggards = m.fed()
 	if p.statusAt > 0 {

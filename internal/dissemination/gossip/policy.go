@@ -145,6 +145,8 @@ type Delivery struct {
 	// of it may have been spent in the neighbor's own downlink.
 	Took, Longer, Shared time.Duration
 	Ahead                flow.Ledger
+	// OwnWait is how long it may have waited for this node's processor before it reached the line.
+	OwnWait time.Duration
 	// Bytes is how much the acknowledgment covers, and LastBytes the last piece of that.
 	Bytes, LastBytes int
 	// CarriedBytes is how much all neighbors have acknowledged since it was sent.
@@ -190,6 +192,8 @@ type Tuning struct {
 	// Share is how many lanes the node ought to feed, and Most how many it can, in
 	// hundredths.
 	Share, Most int
+	// Spacing is the least time between blocks at which its processors can feed its children.
+	Spacing time.Duration
 	// With RelayShare or more, a node can pass an import on. Below LeafShare it is only a last resort.
 	RelayShare, LeafShare int
 	// FillerBytes, unless 0, are to be sent now to time the uplink.

@@ -30,6 +30,8 @@ type train struct {
 	took time.Duration
 	// shared is the longest queue that a neighbor has put down to its own line.
 	shared time.Duration
+	// ownWait is the longest that a filler has waited in this node.
+	ownWait time.Duration
 }
 
 // MostTrainBytes bounds the fillers that go at once to so many neighbors.
@@ -112,6 +114,8 @@ func (m *Machine) unfitness(p *Peer) int {
 // are always slow or dead, so a long train ends once three quarters have come.
 func (t *train) acked(d *Delivery) {
 	t.shared, t.left = max(t.shared, d.Shared), t.left-1
+	t.ownWait = max(t.ownWait, d.OwnWait)
+	d.OwnWait = t.ownWait
 	whole := d.Took * time.Duration(t.fillers) / time.Duration(t.fillers-t.left)
 	switch {
 	case t.fillers > shortTrain && t.left == t.fillers/4:

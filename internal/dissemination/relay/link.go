@@ -128,6 +128,9 @@ func (r *Relay) receive(id gossip.Conn, l *link, in incoming) error {
 				r.trust.hearCore(status)
 			}
 		}
+		if _, ok := f.message.(*gossip.Ack); ok {
+			r.machine.NoteSendWait(id, l.TakeWriterWait())
+		}
 		r.machine.Receive(now, id, f.message)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -57,10 +58,17 @@ type queue struct {
 	sent           uint64
 	finishing      bool // no frame is accepted any more
 	corked         bool // a frame does not wake the writer
+	// filledAt is when a frame came that found the writer idle, until the writer has run.
+	filledAt time.Time
+	// writerWait is the longest that this has taken since TakeWriterWait.
+	writerWait time.Duration
 }
 
 // take moves the next frames to batch.
 func (q *queue) take(batch []frame) []frame {
+	if !q.filledAt.IsZero() {
+		q.writerWait, q.filledAt = max(q.writerWait, time.Since(q.filledAt)), time.Time{}
+	}
 	batch = append(batch, q.notices...)
 	q.notices = slices.Delete(q.notices, 0, len(q.notices))
 	n := 0
@@ -134,6 +142,16 @@ func (c *Conn) Sent() uint64 {
 	return c.queue.sent
 }
 
+// TakeWriterWait returns the longest that a queued frame has waited for a processor to write it, since the last call.
+// Waits for the socket do not count.
+func (c *Conn) TakeWriterWait() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wait := c.queue.writerWait
+	c.queue.writerWait = 0
+	return wait
+}
+
 // Outflow is what has become of the bytes that a socket has taken.
 type Outflow struct{ Acknowledged, Unsent uint64 }
 
@@ -169,6 +187,9 @@ func (c *Conn) enqueue(f frame, parts ...[]byte) bool {
 	if !fits || q.finishing || c.err != nil {
 		c.mu.Unlock()
 		return false
+	}
+	if q.frames == 0 {
+		q.filledAt = time.Now()
 	}
 	*list = append(*list, f)
 	q.frames++

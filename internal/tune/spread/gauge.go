@@ -35,7 +35,7 @@ type span struct {
 }
 
 func (g gauge) add(now time.Duration, to *gossip.Peer, d gossip.Delivery, noise time.Duration) {
-	elsewhere := noise + 2*d.Shared + ackWaits*to.Status.HostDelay
+	elsewhere := noise + 2*d.Shared + processorWaits(to, d)
 	laggard := d.Waited >= stream.Promise/2 // its window keeps up a queue wherever the way is narrowest
 	full := d.Queue-elsewhere > fullQueue && !laggard
 	next := span{endedAt: now, arrivedAt: d.ArrivedAt, bytes: d.Ahead.Bytes(), stillFull: true}

@@ -4,7 +4,8 @@ package spread
 //
 // Signal: the uplinks and loads of the neighbors in the zone that can be dialed, and the node's processors.
 // Action: a node with guests, which are neighbors that cannot be dialed, takes its part of what all around it feed.
-// Sources feed few while a hub has room. A guest keeps few links, and those whom it dials keep them open.
+// Sources feed few while a hub has room, and cut blocks no faster than it can send them on.
+// A guest keeps few links, and those whom it dials keep them open.
 // Bound: what the node's uplink and processors can carry.
 // It settles because a child that moves leaves the sum of the loads as it was.
 
@@ -17,12 +18,14 @@ import (
 )
 
 const (
-	// hubShare is the share, in lanes, above which a node is a hub.
-	hubShare = 32
+	// hubShare is in lanes.
+	hubShare = gossip.HubShare / 100
 	// shareBesideHubs lets a source feed two hubs.
 	shareBesideHubs = 2 * gossip.Lanes
 	// A piece takes a processor pieceCost and byteCost for each child, as bench/hub measures it. Pieces can fill processorFill of the time.
 	pieceCost, byteCost, processorFill = 30e-6, 0.4e-9, 0.8
+	// What pieces cost whatever their size should take no more than smallPiecesFill.
+	smallPiecesFill = 1.0 / 3
 	// A guest's near links leave two to spare, even if each lane has another parent.
 	guestNear, guestRandom = gossip.Lanes + 2, 1
 	guestExploreEvery      = time.Minute
@@ -30,7 +33,13 @@ const (
 
 // processorLanes returns how many lanes of so many bytes a second the node has the time to feed.
 func processorLanes(v *gossip.View, laneRate float64) float64 {
-	return processorFill * float64(v.Processors) / (pieceCost*v.BlockRate/gossip.Lanes + byteCost*laneRate)
+	return processorFill * float64(max(v.Processors, 1)) / (pieceCost*v.BlockRate/gossip.Lanes + byteCost*laneRate)
+}
+
+// spacing returns the time between blocks that the node can afford for its children.
+func spacing(v *gossip.View) time.Duration {
+	copies := float64(v.Load) / (100 * gossip.Lanes)
+	return time.Duration(copies * pieceCost / (smallPiecesFill * float64(max(v.Processors, 1))) * float64(time.Second))
 }
 
 func isGuest(p *gossip.Peer) bool { return p.Reach == membership.Unreachable }
@@ -65,7 +74,7 @@ func sourceShare(v *gossip.View, relayShare, own float64) float64 {
 
 func isHubWithRoom(p *gossip.Peer) bool {
 	s := &p.Status
-	return !p.Source && !p.Far && p.Reach == membership.Reached && s.Share > 100*hubShare && s.Load < s.Most*3/4
+	return !p.Source && !p.Far && p.Reach == membership.Reached && s.Share > gossip.HubShare && s.Load < s.Most*3/4
 }
 
 // trainLength returns how many neighbors the node may have to feed at once. Against fewer, it would time their downlinks.

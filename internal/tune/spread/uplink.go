@@ -69,7 +69,7 @@ func newUplink() uplink {
 
 func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	u.carried.Add(v.Now, float64(d.Bytes))
-	if d.Waited > streamQueue && d.Queue > historyQueue+u.noise {
+	if d.Waited > streamQueue && d.Queue > historyQueue+u.noise+2*d.OwnWait {
 		u.heldAt = v.Now
 	}
 	switch {
@@ -80,7 +80,7 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	case !to.Far:
 		u.gauge.add(v.Now, to, d, u.noise)
 		most := u.most(v, to, d)
-		jam := d.Took - 2*d.Shared - ackWaits*to.Status.HostDelay
+		jam := d.Took - 2*d.Shared - processorWaits(to, d)
 		if jam > slack && !math.IsInf(most, 1) {
 			// The line has been busy all that time, so what went before says nothing of it.
 			most = min(most, tolerance*float64(d.CarriedBytes)/jam.Seconds())
@@ -90,9 +90,15 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	}
 }
 
+// processorWaits returns how much of a delivery's time may have gone by at its two ends. That is no evidence about
+// the line. A sender that has waited for its turn may also have lost the processor while it wrote.
+func processorWaits(to *gossip.Peer, d gossip.Delivery) time.Duration {
+	return 2*d.OwnWait + ackWaits*to.Status.HostDelay
+}
+
 // most returns the highest capacity that a delivery allows, if all that may have been spent elsewhere was.
 func (u *uplink) most(v *gossip.View, to *gossip.Peer, d gossip.Delivery) float64 {
-	elsewhere := 2*u.noise + d.Shared + ackWaits*to.Status.HostDelay
+	elsewhere := 2*u.noise + d.Shared + processorWaits(to, d)
 	if d.Waited >= stream.Promise/2 { // a laggard's window keeps up such a queue wherever the way is narrowest
 		elsewhere += streamQueue
 	}
