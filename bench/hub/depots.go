@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -31,11 +32,21 @@ func stampOf(command []byte) time.Time {
 func (r *rig) submit(ctx context.Context, client *tidewater.Client, committed func(took time.Duration)) (err error) {
 	commands, began := dispatch.New(1, dispatch.Typical), time.Now()
 	for sent := 0; err == nil; sent++ {
-		due := began.Add(time.Duration(sent) * time.Second / time.Duration(r.Rate))
+		due := began.Add(r.dueAfter(sent))
 		time.Sleep(time.Until(due))
 		err = client.Send(ctx, commands.AppendNext(stamped(due)), func(tidewater.Result) { committed(time.Since(due)) })
 	}
 	return err
+}
+
+// dueAfter returns when a command is due, under a rate that rises evenly and then stays.
+func (r *rig) dueAfter(sent int) time.Duration {
+	atFullRate, ramp := float64(sent)/float64(r.Rate), r.Ramp.Seconds()
+	seconds := atFullRate + ramp/2
+	if seconds < ramp {
+		seconds = math.Sqrt(2 * ramp * atFullRate)
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // depots knows how far each has read.

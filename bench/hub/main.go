@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
@@ -22,6 +23,7 @@ type rig struct {
 	Rate    int           `help:"Dispatch commands a second." default:"4000"`
 	Pause   time.Duration `help:"How long the core is stopped." default:"800ms"`
 	Phase   time.Duration `help:"How long the warm-up and each measurement take." default:"5s"`
+	Ramp    time.Duration `help:"How long the load takes to rise, before the warm-up." default:"3s"`
 	HubOn   string        `help:"The hub's processors, as taskset names them. Keep this command off them." default:"0,1"`
 	Trace   bool          `help:"Print a line for each second."`
 	CoreOn  string        `help:"The core's processors." default:"2-5"`
@@ -63,7 +65,7 @@ func (r *rig) run() error {
 	if r.Trace {
 		go trace(nodes, depots)
 	}
-	time.Sleep(r.Phase)
+	time.Sleep(r.Ramp + r.Phase)
 
 	measure := func(what string) {
 		before := nodes.hubTime()
@@ -84,7 +86,7 @@ func (r *rig) run() error {
 // trace tells a slow core, and depots that lack processors, from a slow hub.
 func trace(n *nodes, d *depots) {
 	var hubBefore, ownBefore time.Duration
-	var blockBefore uint64
+	var before *v1.NodeStatus
 	for range time.Tick(time.Second) {
 		status, lanes := n.hubStatus(), 0
 		for _, neighbor := range status.GetNeighbors() {
@@ -92,8 +94,13 @@ func trace(n *nodes, d *depots) {
 		}
 		commit, median, worst := d.lags()
 		hub, own := n.hubTime(), timeOf(os.Getpid())
-		fmt.Printf("commit %d lag %d to %d ms, blocks %d, lanes %d, %.0f MB/s, cpu %.1f, depots' %.1f\n", commit.Milliseconds(), median.Milliseconds(),
-			worst.Milliseconds(), status.GetLastBlock()-blockBefore, lanes, uplinkOf(status)/1e6, (hub - hubBefore).Seconds(), (own - ownBefore).Seconds())
-		hubBefore, ownBefore, blockBefore = hub, own, status.GetLastBlock()
+		if status != nil && before != nil {
+			now, then := status.GetCounters(), before.GetCounters()
+			fmt.Printf("commit %d lag %d-%d ms, blocks %d, lanes %d, in %d out %d of %.0f MB/s, cpu %.1f, depots' %.1f\n",
+				commit.Milliseconds(), median.Milliseconds(), worst.Milliseconds(), status.GetLastBlock()-before.GetLastBlock(), lanes,
+				(now.GetPayloadBytesIn()-then.GetPayloadBytesIn())/1e6, (now.GetPayloadBytesOut()-then.GetPayloadBytesOut())/1e6, uplinkOf(status)/1e6,
+				(hub - hubBefore).Seconds(), (own - ownBefore).Seconds())
+		}
+		hubBefore, ownBefore, before = hub, own, status
 	}
 }
