@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/trace"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/dispatch"
@@ -52,9 +53,12 @@ func (r *rig) dueAfter(sent int) time.Duration {
 // depots knows how far each has read.
 type depots struct {
 	mu sync.Mutex // guards the fields below
-	// latest is the stamp of each one's last command.
+	// latest is the stamp of each reader's last command.
 	latest []time.Time
-	worst  time.Duration
+	// firstAt is when each block came to any depot, and reached the same for each depot's last piece.
+	firstAt map[uint64]time.Time
+	reached []time.Time
+	worst   waits
 	// commit is how long the latest command took to commit.
 	commit time.Duration
 }
@@ -67,17 +71,22 @@ func (r *rig) startDepots(ctx context.Context, n *nodes, fail func(error)) (*dep
 	if err := command(ctx, r.Program, append([]string{"issue", "receiver", "--authority", n.Dir}, names...)...); err != nil {
 		return nil, err
 	}
-	d, hub := &depots{latest: make([]time.Time, r.Depots)}, n.Nodes[1].Address()
+	d := &depots{latest: make([]time.Time, min(r.Readers, r.Depots)), firstAt: map[uint64]time.Time{}, reached: make([]time.Time, r.Depots)}
+	hub := n.Nodes[1].Address()
 	for i, name := range names {
 		config := tidewater.ReceiverConfig{
 			Credentials: devcluster.CredentialsFile(n.Dir, name), Seeds: []string{hub},
 			Listen: "127.0.0.1:0", Advertise: fmt.Sprintf("127.9.%d.%d:1", i/250, 1+i%250), // where nobody listens
 		}
-		depot, err := tidewater.StartReceiver(ctx, config, func(c *receiver.Config) { c.Node.Network = onlyTo{address: hub} })
+		depot, err := tidewater.StartReceiver(ctx, config, func(c *receiver.Config) {
+			c.Node.Network, c.Trace = onlyTo{address: hub}, func(e trace.Event) { d.notePiece(i, e) }
+		})
 		if err != nil {
 			return nil, err
 		}
-		go func() { fail(d.read(ctx, i, depot)) }()
+		if every := r.Depots / len(d.latest); i%every == 0 && i/every < len(d.latest) {
+			go func() { fail(d.read(ctx, i/every, depot)) }()
+		}
 	}
 	return d, nil
 }
@@ -90,7 +99,7 @@ func (d *depots) prime(ctx context.Context, client *tidewater.Client) error {
 			return err
 		}
 		time.Sleep(every)
-		if d.takeWorst() < 2*every {
+		if worst := d.takeWorst(); max(worst.delivery, worst.spread) < 2*every {
 			return nil
 		}
 	}
@@ -109,7 +118,7 @@ func (d *depots) read(ctx context.Context, i int, depot *tidewater.Receiver) err
 		}
 		next += uint64(len(batch))
 		d.mu.Lock()
-		d.worst, d.latest[i] = max(d.worst, time.Since(stampOf(batch[0].Data))), stampOf(batch[len(batch)-1].Data)
+		d.worst.delivery, d.latest[i] = max(d.worst.delivery, time.Since(stampOf(batch[0].Data))), stampOf(batch[len(batch)-1].Data)
 		d.mu.Unlock()
 	}
 	return errors.New("a depot's subscription has ended")
@@ -129,13 +138,36 @@ func (d *depots) lags() (commit, median, worst time.Duration) {
 	return d.commit, time.Since(stamps[len(stamps)/2]), time.Since(stamps[0])
 }
 
-// takeWorst returns the longest wait since the last call, including those that have not ended.
-func (d *depots) takeWorst() time.Duration {
+// notePiece takes a piece's arrival at a depot.
+func (d *depots) notePiece(i int, e trace.Event) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	worst := max(d.worst, time.Since(slices.MinFunc(d.latest, time.Time.Compare)))
-	d.worst = 0
+	first, known := d.firstAt[e.Block]
+	if !known {
+		first = time.Now()
+		d.firstAt[e.Block] = first
+	}
+	d.worst.spread, d.reached[i] = max(d.worst.spread, time.Since(first)), first
+}
+
+// takeWorst returns the longest waits since the last call, including those that have not ended.
+func (d *depots) takeWorst() waits {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	hindmost, foremost := slices.MinFunc(d.reached, time.Time.Compare), slices.MaxFunc(d.reached, time.Time.Compare)
+	worst := waits{
+		delivery: max(d.worst.delivery, time.Since(slices.MinFunc(d.latest, time.Time.Compare))),
+		spread:   max(d.worst.spread, foremost.Sub(hindmost)),
+	}
+	d.worst = waits{}
 	return worst
+}
+
+// waits are from a submit to its delivery, and from a block's arrival at the first depot to that at the last.
+type waits struct{ delivery, spread time.Duration }
+
+func (w waits) String() string {
+	return fmt.Sprintf("worst delivery %d ms, spread %d ms", w.delivery.Milliseconds(), w.spread.Milliseconds())
 }
 
 // onlyTo is a network behind a firewall that lets calls to one address pass.

@@ -25,6 +25,7 @@ type rig struct {
 	Phase   time.Duration `help:"How long the warm-up and each measurement take." default:"5s"`
 	Ramp    time.Duration `help:"How long the load takes to rise, before the warm-up." default:"3s"`
 	HubOn   string        `help:"The hub's processors, as taskset names them. Keep this command off them." default:"0,1"`
+	Readers int           `help:"How many depots have an application, since one process can unpack only so much. All take and check each piece." default:"12"`
 	Trace   bool          `help:"Print a line for each second."`
 	CoreOn  string        `help:"The core's processors." default:"2-5"`
 }
@@ -63,7 +64,7 @@ func (r *rig) run() error {
 	}
 	go func() { fail(r.submit(ctx, client, depots.noteCommit)) }()
 	if r.Trace {
-		go trace(nodes, depots)
+		go narrate(nodes, depots)
 	}
 	time.Sleep(r.Ramp + r.Phase)
 
@@ -71,10 +72,10 @@ func (r *rig) run() error {
 		before := nodes.hubTime()
 		time.Sleep(r.Phase)
 		used := (nodes.hubTime() - before).Seconds() / r.Phase.Seconds()
-		fmt.Printf("%s: worst delivery %d ms; the hub takes %.2f processors and has had %d MB, and rates its uplink at %.0f MB/s\n",
-			what, depots.takeWorst().Milliseconds(), used, nodes.hubPeakBytes()/1e6, uplinkOf(nodes.hubStatus())/1e6)
+		fmt.Printf("%s: %s; the hub takes %.2f processors, has had %d MB, and rates its uplink at %.0f MB/s\n",
+			what, depots.takeWorst(), used, nodes.hubPeakBytes()/1e6, uplinkOf(nodes.hubStatus())/1e6)
 	}
-	fmt.Printf("warm-up: worst delivery %d ms\n", depots.takeWorst().Milliseconds())
+	fmt.Printf("warm-up: %s\n", depots.takeWorst())
 	measure("calm")
 	nodes.core.Signal(syscall.SIGSTOP)
 	time.Sleep(r.Pause)
@@ -83,8 +84,8 @@ func (r *rig) run() error {
 	return errors.Join(context.Cause(ctx), nodes.core.Exited(), nodes.hub.Exited())
 }
 
-// trace tells a slow core, and depots that lack processors, from a slow hub.
-func trace(n *nodes, d *depots) {
+// narrate tells a slow core, and depots that lack processors, from a slow hub.
+func narrate(n *nodes, d *depots) {
 	var hubBefore, ownBefore time.Duration
 	var before *v1.NodeStatus
 	for range time.Tick(time.Second) {

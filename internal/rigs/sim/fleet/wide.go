@@ -63,7 +63,7 @@ func (d *draw) between(low, high float64) float64 { return low * math.Pow(high/l
 
 // streams draws a cap, given in copies of the stream.
 func (d *draw) streams(low, high float64) string {
-	return fmt.Sprintf("%.3f", d.between(low, high)*d.mbit)
+	return fmt.Sprintf("%.3f0", d.between(low, high)*d.mbit) // with three decimals, the point might part thousands
 }
 
 func (d *draw) drawLoad() {
