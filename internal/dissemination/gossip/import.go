@@ -7,7 +7,10 @@ package gossip
 
 import (
 	"math"
+	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/dissemination/membership"
 )
 
 const (
@@ -45,7 +48,16 @@ func (m *Machine) importTurn(l *lane, present candidate, from *Peer) time.Durati
 		m.refresh(func(p *Peer) bool { return !p.Far && !p.Weak })
 	}
 	t.wantedAt = m.Now
-	return t.since + time.Duration(t.share*float64(m.turnSpan(l, present, from)))
+	return t.since + m.guestsWait(l) + time.Duration(t.share*float64(m.turnSpan(l, present, from)))
+}
+
+// guestsWait returns how long a node that cannot be dialed leaves it to its zone to mend a lane. Its own import would serve nobody else.
+func (m *Machine) guestsWait(l *lane) time.Duration {
+	couldMend := func(p *Peer) bool { return !p.Far && !p.Weak && !p.suspect }
+	if m.Reach != membership.Unreachable || l.route.Imported || !slices.ContainsFunc(m.Peers, couldMend) {
+		return 0
+	}
+	return 2 * m.tuning.Turn
 }
 
 // turnSpan returns the longest that a lane waits for its turn. The better it is placed to mend the zone, the less.
@@ -100,6 +112,8 @@ func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 	q := offer.quote
 	room := q.hasRoom() || (present.grade == strained && q.Load <= q.Most*9/10)
 	switch {
+	case m.Reach == membership.Unreachable && !l.route.Imported: // its copy would serve nobody else
+		return room && slow && present.peer.Status.overloaded()
 	case m.outgrown(l) && m.wasCurrent(l.track): // a burst passes, and fills the link meanwhile
 		return q.hasRoom()
 	case m.outgrown(l):

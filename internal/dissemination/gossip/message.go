@@ -306,7 +306,7 @@ func (m *Status) fields(w *wire) {
 		}
 	}
 	w.numbers(&m.Elsewhere)
-	number(w, &m.Reach, uint64(membership.Unreachable))
+	number(w, &m.Reach, maxCount)
 	w.spans(&m.Spacing)
 }
 

@@ -16,7 +16,7 @@ func everyMessage() []gossip.Message {
 	messages := []gossip.Message{
 		&gossip.Hello{}, &gossip.Contacts{}, &gossip.Refer{}, &gossip.Status{}, &gossip.Subscribe{}, &gossip.Verdict{}, &gossip.Unsubscribe{},
 		&gossip.Credit{}, &gossip.Advert{}, &gossip.Pull{}, &gossip.Ack{}, &gossip.Filler{}, &gossip.Find{}, &gossip.Found{},
-		&gossip.Receipt{}, &gossip.Errand{}, &gossip.Rank{}, &gossip.Crowded{},
+		&gossip.Receipt{}, &gossip.Errand{}, &gossip.Rank{}, &gossip.Crowded{}, &gossip.CallBack{},
 	}
 	for _, message := range messages {
 		fill(reflect.ValueOf(message).Elem(), new(int))

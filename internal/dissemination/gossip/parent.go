@@ -7,6 +7,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/dissemination/membership"
 )
 
 // grade is what comes before any price. The lowest is the best.
@@ -137,7 +139,8 @@ func (m *Machine) candidate(l *lane, present candidate, p *Peer, q Quote) candid
 	penalty := time.Duration(p.penalty.now(m.Now))
 	c.cost += penalty
 	servedBadly, orphanWouldImport := penalty > m.slack(p), p.Far && present.grade == gone
-	if !q.hasRoom() || servedBadly || orphanWouldImport {
+	hubUnderGuest := m.tuning.Share > HubShare && p.Reach == membership.Unreachable // hundreds would hang on one depot's line
+	if !q.hasRoom() || servedBadly || orphanWouldImport || hubUnderGuest {
 		c.grade = strained
 	}
 	if p.doubtedUntil > m.Now { // the last resort

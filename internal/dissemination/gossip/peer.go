@@ -96,8 +96,8 @@ type link struct {
 	findsPaidAt time.Duration
 	// referring says that it may send a referral: it was sent a Refer, or was dialed and may be full.
 	referring bool
-	// callBackAt is when it may next be called back.
-	callBackAt time.Duration
+	// callBackAt is when it may next be called back, and calledAt when such a call got through.
+	callBackAt, calledAt time.Duration
 
 	// turn and servedBytes are those of the feed that was served last.
 	turn, servedBytes uint64

@@ -74,7 +74,7 @@ func TestConnectionsThatSayNothingAreBoundedAndClosed(t *testing.T) {
 	n := r.nodes[1]
 	n.open(1, 1)
 	var mutes []*puppet
-	for range 3 * membership.MaxLinks {
+	for range 3 * (membership.LeastPlaces + membership.PassingLinks) {
 		r.conns++
 		mute := &puppet{node: &rigNode{rig: r, peers: map[gossip.Conn]*rigNode{r.conns: {gone: true}}}, conn: r.conns}
 		mute.node.puppet, n.peers[r.conns], mutes = mute, mute.node, append(mutes, mute)
@@ -83,7 +83,7 @@ func TestConnectionsThatSayNothingAreBoundedAndClosed(t *testing.T) {
 	open := func() int {
 		return len(slices.DeleteFunc(slices.Clone(mutes), func(p *puppet) bool { return p.closed }))
 	}
-	if r.publish(10); open() > membership.MaxLinks {
+	if r.publish(10); open() > (membership.LeastPlaces + membership.PassingLinks) {
 		t.Errorf("%d are open", open())
 	}
 	if r.publish(1000); open() > 0 {

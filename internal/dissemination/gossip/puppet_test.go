@@ -28,8 +28,13 @@ type puppet struct {
 
 // addPuppet links a puppet to a node, and waits until that has timed the link.
 func (r *rig) addPuppet(to *rigNode, offers ...gossip.Offer) *puppet {
+	return r.addPuppetThat(to, nil, offers...)
+}
+
+// addPuppetThat is addPuppet for one whose onMessage sees the greetings too.
+func (r *rig) addPuppetThat(to *rigNode, onMessage func(gossip.Message), offers ...gossip.Offer) *puppet {
 	r.conns++
-	p := &puppet{conn: r.conns, offers: offers}
+	p := &puppet{conn: r.conns, offers: offers, onMessage: onMessage}
 	p.node = &rigNode{rig: r, name: fmt.Sprint("puppet-", p.conn), puppet: p, peers: map[gossip.Conn]*rigNode{p.conn: to}}
 	to.peers[p.conn] = p.node
 	to.Connected(r.Now(), p.conn, "", "", false)

@@ -58,11 +58,21 @@ func (m *Machine) onCallBack(p *Peer) {
 	}
 }
 
-// calledBack notes a dial that has reached a neighbor. That one is told of those whose calls got through just before.
+// calledBack notes a dial that has reached a neighbor. That one is told of those that were reached while it waited.
 func (m *Machine) calledBack(address, holder string) {
 	i := slices.IndexFunc(m.Peers, func(p *Peer) bool { return p.Reach != membership.Reached && p.Address == address && p.Holder == holder })
-	if i >= 0 {
-		m.sendContacts(m.Peers[i])
-		m.overlay.SetReach(m.Now, &m.Peers[i].Link, membership.Reached)
+	if i < 0 {
+		return
 	}
+	p, news := m.Peers[i], &Contacts{}
+	for _, other := range m.Peers {
+		if other.calledAt >= p.Since && len(news.List) < membership.MaxContacts/4 {
+			news.List = append(news.List, other.Contact)
+		}
+	}
+	if len(news.List) > 0 {
+		m.out.Send(p.conn, news)
+	}
+	p.calledAt = m.Now
+	m.overlay.SetReach(m.Now, &p.Link, membership.Reached)
 }

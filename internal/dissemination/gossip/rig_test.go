@@ -32,6 +32,8 @@ type rig struct {
 	// delay is that of every link, one way.
 	delay    time.Duration
 	settings forced.Settings
+	// wrapPolicy changes each node's.
+	wrapPolicy func(gossip.Policy) gossip.Policy
 	// seed varies the nodes' random choices.
 	seed uint64
 	// bodyBytes gives the size of each block. Those of a run have blockBytes.
@@ -62,6 +64,7 @@ type rigNode struct {
 	reachesNoSource bool
 	// heldBytes counts the pieces that it has not released, and loads its reads of the log.
 	heldBytes, loads int
+	dials            int
 	// uplink, unless 0, is the bytes a second that it can send. That is busy until uplinkFreeAt.
 	uplink       int
 	uplinkFreeAt time.Duration
@@ -88,6 +91,7 @@ func newRig(t *testing.T, receivers int, options ...func(*rig)) *rig {
 	r := &rig{
 		t: t, delay: time.Millisecond, pieces: map[gossip.Conn]int{}, archive: gossip.Archive{First: 1, FirstIndex: 1},
 		bodyBytes: func(uint64) int { return blockBytes }, unreadable: func(uint64) bool { return false },
+		wrapPolicy: func(p gossip.Policy) gossip.Policy { return p },
 	}
 	for _, option := range options {
 		option(r)
@@ -129,7 +133,7 @@ func (r *rig) add() *rigNode {
 	n.sliced = map[gossip.Conn]gossip.Piece{}
 	random := rand.New(rand.NewPCG(uint64(len(r.nodes)), r.seed))
 	n.Machine = gossip.New(r.Now(), gossip.Config{
-		Address: n.name, Seeds: []string{"0"}, Source: len(r.nodes) == 0, Policy: forced.Gossip(r.settings, random), Rand: random, Actions: n,
+		Address: n.name, Seeds: []string{"0"}, Source: len(r.nodes) == 0, Policy: r.wrapPolicy(forced.Gossip(r.settings, random)), Rand: random, Actions: n,
 	})
 	r.nodes = append(r.nodes, n)
 	return n
@@ -368,6 +372,7 @@ func (n *rigNode) Close(conn gossip.Conn) {
 
 // Dial takes the round trips of TCP and of TLS.
 func (n *rigNode) Dial(address string) {
+	n.dials++
 	r := n.rig
 	r.After(4*r.delay, func() {
 		i := slices.IndexFunc(r.nodes, func(other *rigNode) bool { return other.name == address && !other.gone })

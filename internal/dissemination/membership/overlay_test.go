@@ -93,13 +93,13 @@ func TestBothEndsKeepTheSameOfTwoCrossedCalls(t *testing.T) {
 
 func TestLinksAreBounded(t *testing.T) {
 	o, taken := newOverlay("self"), 0
-	for i := range 2 * membership.MaxLinks {
+	for i := range 2 * (membership.LeastPlaces + membership.PassingLinks) {
 		l := link(fmt.Sprint(i), "", time.Millisecond)
 		if l.WantedByPeer = true; o.Add(0, l) == nil {
 			taken++
 		}
 	}
-	if _, closes := o.Review(time.Second, goal, false); taken != membership.MaxLinks || taken-len(closes) != goal.Most {
+	if _, closes := o.Review(time.Second, goal, false); taken != (membership.LeastPlaces+membership.PassingLinks) || taken-len(closes) != goal.Most {
 		t.Errorf("it took %d and closed %d", taken, len(closes))
 	}
 }

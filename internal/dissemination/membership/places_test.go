@@ -11,7 +11,7 @@ import (
 
 // fullOverlay returns one whose every place is taken by a child.
 func fullOverlay() (*membership.Overlay, []*membership.Link) {
-	o, links := newOverlay("self"), make([]*membership.Link, membership.MaxLinks)
+	o, links := newOverlay("self"), make([]*membership.link, membership.LeastPlaces+membership.PassingLinks)
 	for i := range links {
 		links[i] = link(fmt.Sprint(i), "", time.Millisecond)
 		links[i].InUse = true
@@ -38,5 +38,39 @@ func TestAFullNodeKeepsTheChildrenThatHaveNoOtherParent(t *testing.T) {
 	newest.Sole = true
 	if _, closes := o.Review(time.Second, goal, false); len(closes) == 0 || slices.Contains(closes, newest) {
 		t.Errorf("it closed %d links, or the wrong one", len(closes))
+	}
+}
+
+func TestOnlyAnAddressThatWasReachedIsPassedOnOrCalled(t *testing.T) {
+	for _, reach := range []membership.Reach{membership.Reached, membership.Untried, membership.Unreachable} {
+		o, caller := newOverlay("self"), link("caller", "", time.Millisecond)
+		caller.Reach = membership.Untried
+		o.Add(0, caller)
+		o.SetReach(0, caller, reach)
+		passedOn := slices.ContainsFunc(o.Sample(), func(c membership.Contact) bool { return c.Address == caller.Address })
+		o.Remove(0, caller)
+		dials, _ := o.Review(time.Second, goal, false)
+		if want := reach == membership.Reached; passedOn != want || slices.Contains(dials, caller.Address) != want {
+			t.Errorf("with the reach %d, it is passed on: %t, and the calls go to %v", reach, passedOn, dials)
+		}
+	}
+}
+
+func TestTheIdleLinksOfGuestsStayAsFarAsThereIsRoom(t *testing.T) {
+	const guests = 1000
+	for _, c := range []struct{ places, mostGuests, want int }{{2000, 2000, guests}, {2000, 600, 600}, {300, 2000, 300}} {
+		o, taken, hub := newOverlay("self"), 0, goal
+		o.SetPlaces(c.places)
+		for i := range guests {
+			l := link(fmt.Sprint(i), "", time.Millisecond)
+			l.Reach, l.Weak, l.WantedByPeer = membership.Unreachable, true, true
+			if o.Add(0, l) == nil {
+				taken++
+			}
+		}
+		hub.MostGuests = c.mostGuests
+		if _, closes := o.Review(time.Second, hub, false); taken-len(closes) != c.want {
+			t.Errorf("%+v: it took %d and closed %d", c, taken, len(closes))
+		}
 	}
 }

@@ -97,4 +97,7 @@ func (p *Policy) tuneLinks(v *gossip.View, o *membership.Goal) {
 		o.Guest, o.ExploreEvery = true, guestExploreEvery
 		o.Near, o.Random = min(o.Near, guestNear), guestRandom
 	}
+	if v.Reach == membership.Unreachable { // it is not the one to mend its zone's import
+		o.Standby = 0
+	}
 }

@@ -251,3 +251,24 @@ func TestAJammedUplinkIsNotTakenForWhatItCarriedBefore(t *testing.T) {
 		t.Errorf("it takes %.0f bytes a second for %.0f", float64(narrow), r.capacity())
 	}
 }
+
+func TestAWaitForTheNodesOwnProcessorIsNoEvidenceAboutItsLine(t *testing.T) {
+	const bytes, took = 128 << 10, 200 * time.Millisecond
+	for ownWait, holds := range map[time.Duration]bool{0: false, took: true} {
+		r := newRelay(1e6)
+		r.run(typicalUplink, 3*time.Second)
+		for end := r.view.Now + time.Second; r.view.Now < end; r.view.Now += 50 * time.Millisecond {
+			for i, child := range r.view.Peers[:gossip.Lanes] {
+				child.Name = gossip.Name(1 + i)
+				r.policy.Acked(&r.view, child, gossip.Delivery{
+					Need: gossip.Need{Subscribed: true}, Sample: flow.Sample{Queue: took, FlightBytes: bytes}, Took: took, OwnWait: ownWait,
+					Ahead: r.alone(bytes), Bytes: bytes / 8, CarriedBytes: bytes, ArrivedAt: r.view.Now,
+				})
+			}
+			r.tuning = r.policy.Tune(&r.view)
+		}
+		if about(r.capacity(), typicalUplink) != holds {
+			t.Errorf("after waits of %v, it takes its uplink for %.0f bytes a second", ownWait, r.capacity())
+		}
+	}
+}

@@ -99,6 +99,20 @@ func TestADialHangsWhileEitherWayIsCut(t *testing.T) {
 	})
 }
 
+func TestAnEndpointThatCannotBeDialedCanStillCall(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, r rig) {
+		r.SetDialable(west, false)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, _, err := r.dialAcross(ctx, east, r.Table, west); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+		r.connect(west, east)
+		r.SetDialable(west, true)
+		r.connect(east, west)
+	})
+}
+
 func TestADialThatACutSwallowsLeavesNothingAtTheListener(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, r rig) {
 		r.SetCut(west, east, true)

@@ -69,12 +69,15 @@ func TestFeasibleNamesWhatIsShort(t *testing.T) {
 		"events: [{at: 1s, do: link, between: [home, yard], mbit: 10}]":    "way from the cores",
 		weak: "",
 		weak + "events: [{at: 1s, do: kill, who: {role: receiver, count: 1, pick: busiest}}]": "uplinks",
+		strings.Replace(weak, "100}", "100, dialable: false}", 1):                             "uplinks",
+		"nodes: [{who: {role: receiver}, dialable: false}]":                                   "",
+		"nodes: [{who: {role: core}, dialable: false}]":                                       "cannot be dialed",
 	} {
 		if err := fleet.Feasible(parse(t, small+more), fleet.Options{}); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", more, err, want)
 		}
 	}
-	for _, name := range []string{"coreless-region", "crowded-hosts", "large-commands", "satellite", "spread-out", "storm"} {
+	for _, name := range []string{"coreless-region", "crowded-hosts", "large-commands", "satellite", "spread-out", "storm", "hubs", "fleet-hubs", "fleet-hubs-night"} {
 		if err := fleet.Feasible(stock(t, name), fleet.Options{}); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -34,7 +34,7 @@ duration: 4s
 regions: {home: {cores: 1, receivers: 160}}
 links: [{between: [home, home], rtt: 2ms}]
 load: {clients: 1, sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 40}]}
-`), fleet.Options{Undialable: 1, LateUntil: time.Hour})
+`), fleet.Options{Undialable: 1, Sockets: 256, LateUntil: time.Hour})
 	if len(r.Violations) > 0 {
 		t.Error(r)
 	}
