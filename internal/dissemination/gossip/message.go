@@ -52,6 +52,8 @@ type Hello struct {
 type Contacts struct {
 	List     []membership.Contact
 	Referral bool
+	// Newcomers have not been reached yet.
+	Newcomers []membership.Contact
 }
 
 // CallBack asks the addressee to dial the sender's address, and to hang up.
@@ -270,12 +272,9 @@ func (m *Hello) fields(w *wire) {
 }
 
 func (m *Contacts) fields(w *wire) {
-	if w.in != nil {
-		m.List = membership.ReadContacts(w.in)
-	} else {
-		w.out = membership.AppendContacts(w.out, m.List)
-	}
+	w.contacts(&m.List)
 	w.flags(&m.Referral)
+	w.contacts(&m.Newcomers)
 }
 
 func (m *Refer) fields(w *wire) {

@@ -68,7 +68,7 @@ type link struct {
 	// distance and offset keep the least round trip and the least one-way delay.
 	distance, offset estimate.Least
 	// contacts came before the link was timed, and wait for that.
-	contacts []membership.Contact
+	contacts *Contacts
 
 	// probedAt is when it was asked for a sign of life, or 0 once it has given one.
 	// With probe, the next Status asks. suspect says that the answer is overdue.
@@ -96,8 +96,8 @@ type link struct {
 	findsPaidAt time.Duration
 	// referring says that it may send a referral: it was sent a Refer, or was dialed and may be full.
 	referring bool
-	// callBackAt is when it may next be called back, and calledAt when such a call got through.
-	callBackAt, calledAt time.Duration
+	// callBackAt is when it may next be called back.
+	callBackAt time.Duration
 
 	// turn and servedBytes are those of the feed that was served last.
 	turn, servedBytes uint64
@@ -179,9 +179,9 @@ func (m *Machine) greet(conn Conn, dialed, holder string, source bool) {
 
 func (m *Machine) sendContacts(p *Peer) {
 	if m.tuning.Thrift < Terse {
-		list := m.overlay.Sample()
-		m.TalkedBytes += contactBytes * len(list)
-		m.out.Send(p.conn, &Contacts{List: list})
+		contacts := &Contacts{List: m.overlay.Sample(), Newcomers: m.overlay.Newcomers(m.Now)}
+		m.TalkedBytes += contactBytes * (len(contacts.List) + len(contacts.Newcomers))
+		m.out.Send(p.conn, contacts)
 	}
 }
 
@@ -289,10 +289,15 @@ func (m *Machine) onContacts(p *Peer, message *Contacts) {
 			m.out.Dial(address)
 		}
 	case p.Samples == 0 && len(m.Peers) > 1:
-		p.contacts = message.List
+		p.contacts = message
 	default:
-		m.overlay.Learn(m.Now, &p.Link, message.List)
+		m.learn(p, message)
 	}
+}
+
+func (m *Machine) learn(p *Peer, contacts *Contacts) {
+	m.overlay.Learn(m.Now, &p.Link, contacts.List)
+	m.overlay.LearnNewcomers(m.Now, &p.Link, contacts.Newcomers)
 }
 
 func (m *Machine) onStatus(p *Peer, s *Status) {
@@ -309,8 +314,10 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 		}
 		p.Distance, p.Samples = p.distance.Add(m.Now, min(roundTrip, membership.Unknown-1), distanceMemory), p.Samples+1
 		m.Nearest, m.linkedAt = min(m.Nearest, p.Distance), cmp.Or(m.linkedAt, m.Now)
-		m.overlay.Learn(m.Now, &p.Link, p.contacts)
-		p.contacts = nil
+		if p.contacts != nil {
+			m.learn(p, p.contacts)
+			p.contacts = nil
+		}
 	}
 	if s.Echo >= p.unheardSince {
 		p.unheardSince = 0

@@ -4,7 +4,6 @@ package gossip
 // passed on until then. So it asks a neighbor to call back, and asks ever more rarely while no call comes.
 
 import (
-	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/dissemination/membership"
@@ -58,21 +57,11 @@ func (m *Machine) onCallBack(p *Peer) {
 	}
 }
 
-// calledBack notes a dial that has reached a neighbor. That one is told of those that were reached while it waited.
+// calledBack notes a dial that has reached a neighbor.
 func (m *Machine) calledBack(address, holder string) {
-	i := slices.IndexFunc(m.Peers, func(p *Peer) bool { return p.Reach != membership.Reached && p.Address == address && p.Holder == holder })
-	if i < 0 {
-		return
-	}
-	p, news := m.Peers[i], &Contacts{}
-	for _, other := range m.Peers {
-		if other.calledAt >= p.Since && len(news.List) < membership.MaxContacts/4 {
-			news.List = append(news.List, other.Contact)
+	for _, p := range m.Peers {
+		if p.Address == address && p.Holder == holder {
+			m.overlay.SetReach(m.Now, &p.Link, membership.Reached)
 		}
 	}
-	if len(news.List) > 0 {
-		m.out.Send(p.conn, news)
-	}
-	p.calledAt = m.Now
-	m.overlay.SetReach(m.Now, &p.Link, membership.Reached)
 }

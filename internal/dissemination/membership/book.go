@@ -77,6 +77,8 @@ type entry struct {
 	seed bool
 	// measured says that Distance and Source are this node's own findings.
 	measured bool
+	// untried says that nobody is known to have reached it. It gets one call, and is not passed on.
+	untried bool
 	// promising says that it is about as far from some distant node as this one is.
 	promising bool
 	failures  int
@@ -104,6 +106,7 @@ type book struct {
 // add returns the entry for an address. A new one replaces another at random.
 func (b *book) add(now time.Duration, address string) *entry {
 	if e := b.index[address]; e != nil {
+		e.untried = false
 		return e
 	}
 	if len(b.entries) >= bookSize+b.seeds {

@@ -36,8 +36,8 @@ const (
 	seedOdds = 32
 )
 
-// Reach says whether calls to a node's address get through. Only an address that has been reached is
-// kept in a book or passed on, since any other may be private, and lead into the caller's own network.
+// Reach says whether calls to a node's address get through. An address that has not been reached may be private,
+// and lead into the caller's own network. So it is not passed on, except by Newcomers.
 type Reach int
 
 // The zero value is also that of a node whose release does not tell.
@@ -187,6 +187,31 @@ func (o *Overlay) Learn(now time.Duration, via *Link, contacts []Contact) {
 	}
 }
 
+// Newcomers returns the links whose call back is under way, as long as all others have been reached. A crowd that
+// starts together would otherwise not hear of itself for several round trips, and would all turn to other zones.
+func (o *Overlay) Newcomers(now time.Duration) (contacts []Contact) {
+	for _, l := range slices.Backward(o.links) {
+		overdue := l.Reach == Untried && now-l.Since > probation/4+4*l.Distance
+		if overdue || l.Reach == Unreachable {
+			return nil
+		}
+		if l.Reach == Untried && len(contacts) < MaxContacts/2 {
+			contacts = append(contacts, l.Contact)
+		}
+	}
+	return contacts
+}
+
+// LearnNewcomers is Learn for a neighbor's Newcomers.
+func (o *Overlay) LearnNewcomers(now time.Duration, via *Link, contacts []Contact) {
+	for _, c := range contacts {
+		if o.book.index[c.Address] == nil && c.Address != o.self {
+			o.Learn(now, via, []Contact{c})
+			o.book.index[c.Address].untried = true
+		}
+	}
+}
+
 // Meet is Learn for contacts that are wanted as neighbors now. It returns the
 // addresses to dial: at most so many, and none known to be farther than within.
 func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most int, within time.Duration) []string {
@@ -218,7 +243,7 @@ func (o *Overlay) Sample() []Contact {
 		contacts = append(contacts, reached[i].Contact)
 	}
 	for _, i := range o.random.Perm(len(o.book.entries))[:min(2*each, len(o.book.entries))] {
-		if e := o.book.entries[i]; e.failures == 0 && e.shunnedUntil == 0 {
+		if e := o.book.entries[i]; e.failures == 0 && e.shunnedUntil == 0 && !e.untried {
 			contacts = append(contacts, e.Contact)
 		}
 	}
@@ -347,7 +372,7 @@ func (o *Overlay) DialFailed(now time.Duration, address string) {
 	if e := o.book.index[address]; e != nil {
 		e.failures++
 		e.retryAt = now + o.jitter(probation/4<<min(e.failures, 3))
-		if e.failures >= forgetAfter && !e.pinned() {
+		if (e.failures >= forgetAfter || e.untried) && !e.pinned() {
 			o.book.remove(e)
 		}
 	}

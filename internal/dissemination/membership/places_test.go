@@ -11,7 +11,7 @@ import (
 
 // fullOverlay returns one whose every place is taken by a child.
 func fullOverlay() (*membership.Overlay, []*membership.Link) {
-	o, links := newOverlay("self"), make([]*membership.link, membership.LeastPlaces+membership.PassingLinks)
+	o, links := newOverlay("self"), make([]*membership.Link, membership.LeastPlaces+membership.PassingLinks)
 	for i := range links {
 		links[i] = link(fmt.Sprint(i), "", time.Millisecond)
 		links[i].InUse = true
@@ -72,5 +72,34 @@ func TestTheIdleLinksOfGuestsStayAsFarAsThereIsRoom(t *testing.T) {
 		if _, closes := o.Review(time.Second, hub, false); taken-len(closes) != c.want {
 			t.Errorf("%+v: it took %d and closed %d", c, taken, len(closes))
 		}
+	}
+}
+
+func TestNewcomersAreNamedOnlyWhileEverybodyElseHasBeenReached(t *testing.T) {
+	o, newcomer, other := newOverlay("self"), link("newcomer", "", time.Millisecond), link("other", "", time.Millisecond)
+	newcomer.Reach, other.Reach = membership.Untried, membership.Unreachable
+	o.Add(0, newcomer)
+	fresh, overdue := o.Newcomers(0), o.Newcomers(time.Second)
+	o.Add(0, other)
+	if beside := o.Newcomers(0); len(fresh) != 1 || len(overdue) > 0 || len(beside) > 0 {
+		t.Errorf("it names %v at once, %v later, and %v beside one that cannot be dialed", fresh, overdue, beside)
+	}
+}
+
+func TestANewcomerGetsOneCallAndIsNotPassedOn(t *testing.T) {
+	o, via, calls := newOverlay("self"), link("via", "", time.Millisecond), 0
+	o.Add(0, via)
+	o.LearnNewcomers(0, via, []membership.Contact{{Address: "newcomer"}})
+	if slices.ContainsFunc(o.Sample(), func(c membership.Contact) bool { return c.Address == "newcomer" }) {
+		t.Error("it is passed on")
+	}
+	for now := time.Duration(0); now < time.Minute; now += time.Second {
+		if dials, _ := o.Review(now, goal, false); slices.Contains(dials, "newcomer") {
+			calls++
+			o.DialFailed(now, "newcomer")
+		}
+	}
+	if calls != 1 {
+		t.Errorf("it got %d calls", calls)
 	}
 }

@@ -94,10 +94,23 @@ func TestASourceKeepsHalfOfItsUplinkForAgreementAndHistory(t *testing.T) {
 	}
 }
 
-func TestTheShareIsBoundedHoweverWideTheUplink(t *testing.T) {
-	wide, wider := newRelay(1e6).run(20*typicalUplink, 3*time.Second), newRelay(1e6).run(1000*typicalUplink, 3*time.Second)
-	if wide <= gossip.Lanes || !about(wider, wide) {
-		t.Errorf("the shares are %.1f and %.1f lanes", wide, wider)
+func TestHoweverWideItsUplinkANodeFeedsNoMoreThanItsProcessorsAllow(t *testing.T) {
+	const streamRate = 10e6
+	for processors, copies := range map[int]float64{1: 80, 4: 320} {
+		r := newRelay(streamRate)
+		r.view.Processors, r.view.BlockRate, r.view.FormerCapacity = processors, 200, 1<<40
+		r.tuning = r.policy.Tune(&r.view)
+		if got := r.limit() / streamRate; !about(got, copies) {
+			t.Errorf("with %d processors, it can feed %.0f copies", processors, got)
+		}
+	}
+}
+
+func TestASourcesShareIsBoundedHoweverWideTheUplink(t *testing.T) {
+	r := newRelay(1e6)
+	r.view.Source = true
+	if share := r.run(1000*typicalUplink, 3*time.Second); share <= gossip.Lanes || share > gossip.HubShare/100 {
+		t.Errorf("its share is %.1f lanes", share)
 	}
 }
 
