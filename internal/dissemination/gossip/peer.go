@@ -179,7 +179,8 @@ func (m *Machine) greet(conn Conn, dialed, holder string, source bool) {
 
 func (m *Machine) sendContacts(p *Peer) {
 	if m.tuning.Thrift < Terse {
-		contacts := &Contacts{List: m.overlay.Sample(), Newcomers: m.overlay.Newcomers(m.Now)}
+		contacts := &Contacts{}
+		contacts.List, contacts.Newcomers = m.overlay.Sample(m.Now)
 		m.TalkedBytes += contactBytes * (len(contacts.List) + len(contacts.Newcomers))
 		m.out.Send(p.conn, contacts)
 	}

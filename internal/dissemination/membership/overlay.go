@@ -37,7 +37,7 @@ const (
 )
 
 // Reach says whether calls to a node's address get through. An address that has not been reached may be private,
-// and lead into the caller's own network. So it is not passed on, except by Newcomers.
+// and lead into the caller's own network. So it is not passed on, except as a newcomer's: see Sample.
 type Reach int
 
 // The zero value is also that of a node whose release does not tell.
@@ -187,22 +187,7 @@ func (o *Overlay) Learn(now time.Duration, via *Link, contacts []Contact) {
 	}
 }
 
-// Newcomers returns the links whose call back is under way, as long as all others have been reached. A crowd that
-// starts together would otherwise not hear of itself for several round trips, and would all turn to other zones.
-func (o *Overlay) Newcomers(now time.Duration) (contacts []Contact) {
-	for _, l := range slices.Backward(o.links) {
-		overdue := l.Reach == Untried && now-l.Since > probation/4+4*l.Distance
-		if overdue || l.Reach == Unreachable {
-			return nil
-		}
-		if l.Reach == Untried && len(contacts) < MaxContacts/2 {
-			contacts = append(contacts, l.Contact)
-		}
-	}
-	return contacts
-}
-
-// LearnNewcomers is Learn for a neighbor's Newcomers.
+// LearnNewcomers is Learn for the newcomers of a neighbor's Sample.
 func (o *Overlay) LearnNewcomers(now time.Duration, via *Link, contacts []Contact) {
 	for _, c := range contacts {
 		if o.book.index[c.Address] == nil && c.Address != o.self {
@@ -234,20 +219,36 @@ func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most in
 	return dials
 }
 
-// Sample returns contacts to tell a neighbor of: some links, and some of the book.
-func (o *Overlay) Sample() []Contact {
+// Sample returns contacts to tell a neighbor of: some links, and some of the book. Newcomers are linked to this node,
+// and their call back is under way. A crowd that starts together would otherwise not hear of itself for several
+// round trips, and would all turn to other zones.
+func (o *Overlay) Sample(now time.Duration) (reached, newcomers []Contact) {
 	const each = MaxContacts / 4
-	contacts := make([]Contact, 0, 3*each)
-	reached := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return l.Reach != Reached })
-	for _, i := range o.random.Perm(len(reached))[:min(each, len(reached))] {
-		contacts = append(contacts, reached[i].Contact)
-	}
-	for _, i := range o.random.Perm(len(o.book.entries))[:min(2*each, len(o.book.entries))] {
-		if e := o.book.entries[i]; e.failures == 0 && e.shunnedUntil == 0 && !e.untried {
-			contacts = append(contacts, e.Contact)
+	hopeful := o.allAreReached(now)
+	add := func(c Contact, isReached bool) {
+		if isReached {
+			reached = append(reached, c)
+		} else if hopeful && o.linksAt[c.Address] > 0 {
+			newcomers = append(newcomers, c)
 		}
 	}
-	return contacts
+	links := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return l.Reach != Reached && !hopeful })
+	for _, i := range o.random.Perm(len(links))[:min(each, len(links))] {
+		add(links[i].Contact, links[i].Reach == Reached)
+	}
+	for _, i := range o.random.Perm(len(o.book.entries))[:min(2*each, len(o.book.entries))] {
+		if e := o.book.entries[i]; e.failures == 0 && e.shunnedUntil == 0 {
+			add(e.Contact, !e.untried)
+		}
+	}
+	return reached, newcomers
+}
+
+// allAreReached reports that no neighbor has waited for its call for longer than that takes. Only then is a newcomer likely to get one.
+func (o *Overlay) allAreReached(now time.Duration) bool {
+	return !slices.ContainsFunc(o.links, func(l *Link) bool {
+		return l.Reach != Reached && (l.Reach != Untried || now-l.Since > probation/4+4*l.Distance)
+	})
 }
 
 // Add takes a link whose other end has said who it is. It returns a link that
@@ -263,6 +264,8 @@ func (o *Overlay) Add(now time.Duration, link *Link) *Link {
 	// A certificate proves a source. An address is only what the other end says.
 	if link.Reach == Reached {
 		o.book.add(now, link.Address)
+	} else if o.book.index[link.Address] == nil && o.allAreReached(now) {
+		o.book.add(now, link.Address).untried = true
 	}
 	e := cmp.Or(o.book.index[link.Address], &entry{})
 	if e.shunnedUntil > now && e.shunnedHolder == link.Holder && (!link.Source || e.shunnedSource) {
@@ -338,6 +341,9 @@ func (o *Overlay) Remove(now time.Duration, link *Link) {
 		o.DialFailed(now, link.Dialed)
 	}
 	o.measure(link)
+	if e := o.book.index[link.Address]; e != nil && e.untried {
+		o.book.remove(e)
+	}
 	for _, address := range [...]string{link.Address, link.Dialed} {
 		if e := o.book.index[address]; e != nil {
 			e.retryAt = max(e.retryAt, now+o.jitter(probation))

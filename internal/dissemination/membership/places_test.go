@@ -41,13 +41,19 @@ func TestAFullNodeKeepsTheChildrenThatHaveNoOtherParent(t *testing.T) {
 	}
 }
 
+// names reports whether an overlay passes an address on, in any way.
+func names(o *membership.Overlay, now time.Duration, address string) bool {
+	reached, newcomers := o.Sample(now)
+	return slices.ContainsFunc(append(reached, newcomers...), func(c membership.Contact) bool { return c.Address == address })
+}
+
 func TestOnlyAnAddressThatWasReachedIsPassedOnOrCalled(t *testing.T) {
 	for _, reach := range []membership.Reach{membership.Reached, membership.Untried, membership.Unreachable} {
 		o, caller := newOverlay("self"), link("caller", "", time.Millisecond)
 		caller.Reach = membership.Untried
 		o.Add(0, caller)
 		o.SetReach(0, caller, reach)
-		passedOn := slices.ContainsFunc(o.Sample(), func(c membership.Contact) bool { return c.Address == caller.Address })
+		passedOn := names(o, time.Second, caller.Address)
 		o.Remove(0, caller)
 		dials, _ := o.Review(time.Second, goal, false)
 		if want := reach == membership.Reached; passedOn != want || slices.Contains(dials, caller.Address) != want {
@@ -79,10 +85,10 @@ func TestNewcomersAreNamedOnlyWhileEverybodyElseHasBeenReached(t *testing.T) {
 	o, newcomer, other := newOverlay("self"), link("newcomer", "", time.Millisecond), link("other", "", time.Millisecond)
 	newcomer.Reach, other.Reach = membership.Untried, membership.Unreachable
 	o.Add(0, newcomer)
-	fresh, overdue := o.Newcomers(0), o.Newcomers(time.Second)
+	fresh, overdue := names(o, 0, "newcomer"), names(o, time.Second, "newcomer")
 	o.Add(0, other)
-	if beside := o.Newcomers(0); len(fresh) != 1 || len(overdue) > 0 || len(beside) > 0 {
-		t.Errorf("it names %v at once, %v later, and %v beside one that cannot be dialed", fresh, overdue, beside)
+	if beside := names(o, 0, "newcomer"); !fresh || overdue || beside {
+		t.Errorf("it is named at once: %t, later: %t, and beside one that cannot be dialed: %t", fresh, overdue, beside)
 	}
 }
 
@@ -90,7 +96,7 @@ func TestANewcomerGetsOneCallAndIsNotPassedOn(t *testing.T) {
 	o, via, calls := newOverlay("self"), link("via", "", time.Millisecond), 0
 	o.Add(0, via)
 	o.LearnNewcomers(0, via, []membership.Contact{{Address: "newcomer"}})
-	if slices.ContainsFunc(o.Sample(), func(c membership.Contact) bool { return c.Address == "newcomer" }) {
+	if names(o, 0, "newcomer") {
 		t.Error("it is passed on")
 	}
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
