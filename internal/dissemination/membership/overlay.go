@@ -190,10 +190,13 @@ func (o *Overlay) Learn(now time.Duration, via *Link, contacts []Contact) {
 // LearnNewcomers is Learn for the newcomers of a neighbor's Sample.
 func (o *Overlay) LearnNewcomers(now time.Duration, via *Link, contacts []Contact) {
 	for _, c := range contacts {
-		if o.book.index[c.Address] == nil && c.Address != o.self {
-			o.Learn(now, via, []Contact{c})
-			o.book.index[c.Address].untried = true
+		if c.Address == o.self {
+			continue
 		}
+		known := o.book.index[c.Address]
+		untried := known == nil || known.untried
+		o.Learn(now, via, []Contact{c})
+		o.book.index[c.Address].untried = untried
 	}
 }
 
