@@ -77,7 +77,7 @@ type entry struct {
 	seed bool
 	// measured says that Distance and Source are this node's own findings.
 	measured bool
-	// untried says that nobody is known to have reached it. It gets one call, and is not passed on.
+	// untried says that nobody is known to have reached it. It gets one call at most.
 	untried bool
 	// promising says that it is about as far from some distant node as this one is.
 	promising bool
@@ -125,6 +125,15 @@ func (b *book) remove(e *entry) {
 	i := slices.Index(b.entries, e)
 	b.entries = slices.Delete(b.entries, i, i+1)
 	delete(b.index, e.Address)
+}
+
+func (b *book) removeAll(match func(*entry) bool) {
+	b.entries = slices.DeleteFunc(b.entries, func(e *entry) bool {
+		if match(e) {
+			delete(b.index, e.Address)
+		}
+		return match(e)
+	})
 }
 
 // pick returns a random entry that fits, or nil.

@@ -27,6 +27,8 @@ const (
 	// a dial counts as a link to be.
 	probation = stream.Promise / 4
 	shunFor   = 30 * stream.Promise
+	// crowdFor is how long after its start a node takes others' newcomers for its fellows.
+	crowdFor = stream.Promise
 	// indifference is the round trip below which all neighbors are equally near.
 	indifference = stream.Promise / 1000
 	// mostThinning is how many times rarer the calls to seeds get in a long need.
@@ -119,6 +121,7 @@ type Overlay struct {
 	guest                bool
 	dials                []dial
 	exploredAt, seededAt time.Duration
+	startedAt            time.Duration
 	// neededAt is when the present need began. Calls to seeds thin out from there.
 	neededAt time.Duration
 	// paidUntil is when the dials so far will have been paid for.
@@ -128,6 +131,7 @@ type Overlay struct {
 // New returns the Overlay of a holder's node at the address self.
 func New(now time.Duration, self, holder string, zone Zone, seeds []string, random *rand.Rand) *Overlay {
 	o := &Overlay{self: self, holder: holder, zone: zone, random: random, linksAt: map[string]int{}, places: LeastPlaces, book: book{index: map[string]*entry{}, random: random}}
+	o.startedAt = now
 	o.book.seeds, o.exploredAt, o.seededAt, o.neededAt = len(seeds), now, now-shunFor, now
 	for _, address := range seeds {
 		if address != self {
@@ -222,8 +226,8 @@ func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most in
 	return dials
 }
 
-// Sample returns contacts to tell a neighbor of: some links, and some of the book. Newcomers are linked to this node,
-// and their call back is under way. A crowd that starts together would otherwise not hear of itself for several
+// Sample returns contacts to tell a neighbor of: some links, and some of the book. Newcomers await their call back. They are
+// linked to this node, or have started with it. A crowd that starts together would otherwise not hear of itself for several
 // round trips, and would all turn to other zones.
 func (o *Overlay) Sample(now time.Duration) (reached, newcomers []Contact) {
 	const each = MaxContacts / 4
@@ -231,7 +235,7 @@ func (o *Overlay) Sample(now time.Duration) (reached, newcomers []Contact) {
 	add := func(c Contact, isReached bool) {
 		if isReached {
 			reached = append(reached, c)
-		} else if hopeful && o.linksAt[c.Address] > 0 {
+		} else if hopeful && (o.linksAt[c.Address] > 0 || now-o.startedAt < crowdFor) {
 			newcomers = append(newcomers, c)
 		}
 	}
@@ -407,6 +411,9 @@ func (o *Overlay) jitter(d time.Duration) time.Duration {
 // neighbor has what it lacks, goes back to the seeds even if its view is full.
 func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []string, closes []*Link) {
 	o.guest = goal.Guest
+	if o.guest && now-o.startedAt >= crowdFor { // its fellows are probably behind NAT too
+		o.book.removeAll(func(e *entry) bool { return e.untried })
+	}
 	for _, l := range o.links {
 		o.measure(l)
 	}
