@@ -96,6 +96,7 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		effects.WakeAt, held = min(effects.WakeAt, retryAt), true
 	}
 	c.followSeats()
+	c.announceGap()
 	c.review()
 	return effects, held
 }
@@ -119,6 +120,9 @@ func (c *Core) carryOut(effects paxos.Effects) {
 		c.tellHistory(*effects.Charter)
 	}
 	c.handToWriter(effects)
+	if effects.Unpark.Slot > 0 {
+		c.unparks <- effects.Unpark
+	}
 	if n := effects.Nominated; n.Reason != "" {
 		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.name(n.Heir), n.Reason))
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	// Otherwise the seed picks among all policies.
 	RandomPolicies bool
 	Retentions     Retentions
+	// Gaps has cores vote past gaps. Otherwise the seed picks whether they do.
+	Gaps bool
 	// Packed has each batch packed at a level of its own.
 	Packed bool
 	// DeclareLost ends each run with a blackout in which disks are declared lost, and get their spares only afterwards.
@@ -115,6 +117,8 @@ type Result struct {
 	Generations, Regions int
 	// Expiries counts the trims that the retention made, and Fills the runs of blocks that came for holes.
 	Expiries, Fills int
+	// Passes counts the gaps that were passed. Parks counts the files of parked slots, Unparked their reads, and Forsaken the gaps given up.
+	Passes, Parks, Unparked, Forsaken int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -146,6 +150,8 @@ type world struct {
 	drawnAt time.Time
 	// copiedSpares are the credentials that go with the copies.
 	copiedSpares record.Spares
+	// copiedSpoiled has the disks that a fault had damaged by then. A copy may have a snapshot that was yet to be fetched again.
+	copiedSpoiled [record.MaxCores]bool
 	// copiesShareList says that the cores did not change while they were copied, and that all voted.
 	copiesShareList bool
 	// backup is nil, or one good disk's folder. formatted says that the cores have the first manifest.
@@ -177,6 +183,7 @@ type shape struct {
 	encoded              bool    // messages go through the wire format
 	restored             bool    // the cluster begins with a restore
 	manyWrongClocks      bool    // more than one wall clock may be wrong
+	gapShape
 }
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -254,6 +261,7 @@ func (w *world) populate() {
 
 func (w *world) run() {
 	w.drawShape()
+	w.drawGaps()
 	w.tracef("%+v", w.shape)
 	w.populate()
 	w.startLines()
