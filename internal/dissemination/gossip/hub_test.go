@@ -24,18 +24,18 @@ func TestTheWorkForABacklogIsLinearInTheChildrenThatGetIt(t *testing.T) {
 	const blocks, mostForEach = 100, 10
 	for _, children := range []int{4, 100} {
 		asked := 0
-		r := newRig(t, 0, withBodies(func(uint64) int { return 16 << 10 }), func(r *rig) {
+		r := newRig(t, 0, withBodies(func(uint64) int { return 128 << 10 }), func(r *rig) {
 			r.wrapPolicy = func(p gossip.Policy) gossip.Policy { return countingPolicy{p, &asked} }
 		})
 		var puppets []*puppet
 		for range children {
-			puppets = append(puppets, r.addPuppet(r.source))
-		}
-		r.publish(blocks)
-		asked = 0
-		for _, p := range puppets {
+			p := r.addPuppet(r.source)
 			p.subscribe(1, 1)
+			puppets = append(puppets, p)
 		}
+		r.run(time.Second)
+		asked = 0
+		r.publishEvery(blocks, 0)
 		r.timeUntil(func() bool {
 			return !slices.ContainsFunc(puppets, func(p *puppet) bool { return len(p.pieces) < blocks })
 		})
