@@ -27,8 +27,9 @@ const (
 	// a dial counts as a link to be.
 	probation = stream.Promise / 4
 	shunFor   = 30 * stream.Promise
-	// crowdFor is how long after its start a node takes others' newcomers for its fellows.
-	crowdFor = stream.Promise
+	// crowdFor is how long after its start a node takes others' newcomers for its fellows. On the longest
+	// links, half of that has passed before it hears of any. A guest gives up on them after that half.
+	crowdFor = 2 * stream.Promise
 	// indifference is the round trip below which all neighbors are equally near.
 	indifference = stream.Promise / 1000
 	// mostThinning is how many times rarer the calls to seeds get in a long need.
@@ -411,7 +412,7 @@ func (o *Overlay) jitter(d time.Duration) time.Duration {
 // neighbor has what it lacks, goes back to the seeds even if its view is full.
 func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []string, closes []*Link) {
 	o.guest = goal.Guest
-	if o.guest && now-o.startedAt >= crowdFor { // its fellows are probably behind NAT too
+	if o.guest && now-o.startedAt >= crowdFor/2 { // its fellows are probably behind NAT too
 		o.book.removeAll(func(e *entry) bool { return e.untried })
 	}
 	for _, l := range o.links {

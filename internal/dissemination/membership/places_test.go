@@ -96,7 +96,7 @@ func TestANewcomerGetsOneCallAndIsNotPassedOnForLong(t *testing.T) {
 	o, via, calls := newOverlay("self"), link("via", "", time.Millisecond), 0
 	o.Add(0, via)
 	o.LearnNewcomers(0, via, []membership.Contact{{Address: "newcomer"}})
-	if names(o, 2*time.Second, "newcomer") {
+	if names(o, 4*time.Second, "newcomer") {
 		t.Error("it is passed on")
 	}
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
