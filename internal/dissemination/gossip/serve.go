@@ -87,7 +87,7 @@ func (m *Machine) serve() {
 // sortStirred sends the pieces that have just come, and queues or parks the other stirred feeds.
 func (m *Machine) sortStirred(jammed bool) {
 	u := &m.uplink
-	for i := 0; i < len(u.stirred); i++ { // a push stirs more
+	for i := 0; i < len(u.stirred); i++ { //nolint:intrange // a push stirs more
 		f := u.stirred[i]
 		if f.place == ended {
 			continue

@@ -66,7 +66,8 @@ func (n *network) apply(c scenario.Change, action scenario.Action) {
 	for _, id := range c.Who {
 		if action == scenario.Partition {
 			n.setCuts(id)
-		} else if action == scenario.SetLine {
+		}
+		if action == scenario.SetLine {
 			n.setLine(id)
 		}
 	}

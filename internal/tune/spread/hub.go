@@ -44,6 +44,17 @@ func spacing(v *gossip.View) time.Duration {
 
 func isGuest(p *gossip.Peer) bool { return p.Reach == membership.Unreachable }
 
+// mostShare keeps a wide uplink from making a hub of a node whose neighbors can feed each other. Each that cannot may take half of its lanes here.
+func mostShare(v *gossip.View) float64 {
+	dependents := 0
+	for _, p := range v.Peers {
+		if p.Weak || isGuest(p) {
+			dependents++
+		}
+	}
+	return float64(max(hubShare, dependents*gossip.Lanes/2))
+}
+
 // shareOfGuests returns the part that an uplink should have of the lanes that are fed around it, or 0 on a node without guests.
 // The neighbors' mean uplink says too little there: a guest's is of no use to other guests, and a hub knows few of the others' guests.
 func shareOfGuests(v *gossip.View, own float64) float64 {

@@ -106,11 +106,10 @@ func TestHoweverWideItsUplinkANodeFeedsNoMoreThanItsProcessorsAllow(t *testing.T
 	}
 }
 
-func TestASourcesShareIsBoundedHoweverWideTheUplink(t *testing.T) {
-	r := newRelay(1e6)
-	r.view.Source = true
-	if share := r.run(1000*typicalUplink, 3*time.Second); share <= gossip.Lanes || share > gossip.HubShare/100 {
-		t.Errorf("its share is %.1f lanes", share)
+func TestTheShareIsBoundedHoweverWideTheUplink(t *testing.T) {
+	wide, wider := newRelay(1e6).run(20*typicalUplink, 3*time.Second), newRelay(1e6).run(1000*typicalUplink, 3*time.Second)
+	if wide <= gossip.Lanes || !about(wider, wide) {
+		t.Errorf("the shares are %.1f and %.1f lanes", wide, wider)
 	}
 }
 
