@@ -28,6 +28,8 @@ has those above it. Only the rows with a "before" were measured by themselves.
   A heap whose keys are mended when they come to the top keeps the old order.
 - **Only lifting the cap of 32 lanes** leaves a hub's share at about half of its load, by arithmetic: it knows all the other
   hubs nearby, but only its own depots. So the share is its part of what they all say that they feed.
+- **No cap at all on a receiver's share** would also make hubs in fleets that need none. It stays 32 lanes, or two for each
+  neighbor that is weak or cannot be dialed.
 - **Timing a hub against other hubs** fails for the last one of a zone.
 - **The run queue as the sign of slowness** cost 3% in the study's simulation, and is sampled too seldom for a burst. The
   transport knows exactly how long a frame waited for its writer.
