@@ -244,7 +244,7 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		return false, err
 	}
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, state, log.ReadBlock)
-	if err != nil {
+	if err := cmp.Or(log.CheckDraft(), err); err != nil {
 		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
 	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
@@ -256,9 +256,6 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		State: state, Sequencer: seq, Holes: log.Holes, Doubts: log.Doubts, Policy: c.config.Policy,
 		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
-	if err := c.takeFirstManifest(disk); err != nil {
-		return false, errors.Join(err, log.Close())
-	}
 	c.seats.Store(c.currentSeats())
 	return state.Voter.Whole, nil
 }
