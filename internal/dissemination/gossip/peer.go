@@ -44,8 +44,8 @@ type neighborhood struct {
 	earlyBytes int
 	// statusesPaidAt is when the budget will have paid for the statuses so far.
 	statusesPaidAt time.Duration
-	// callRequests spaces out its CallBacks.
-	callRequests backoff
+	// These space out its CallBacks, and the Refers of seekHubs.
+	callRequests, hubSearches backoff
 	// hadRoomAt is when it last had no Shortage.
 	hadRoomAt time.Duration
 }

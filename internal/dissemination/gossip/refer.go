@@ -38,24 +38,17 @@ func (m *Machine) dueAgain(b *backoff, least time.Duration) bool {
 
 // lacksRelays reports that few of the neighbors in the zone could stand in for a parent. If
 // the node waited until it needs one, it would overload the weak ones, or import.
-// One that cannot be dialed hears of a new hub in no other way, and does not count on sources.
 func (m *Machine) lacksRelays() bool {
-	relays, weak, sources := 0, 0, 0
+	relays, weak := 0, 0
 	for _, p := range m.Peers {
 		switch {
 		case p.Far || p.suspect:
 		case p.Weak:
 			weak++
-		case p.Source:
-			sources++
 		default:
 			relays++
 		}
 	}
-	if m.Reach == membership.Unreachable && relays < fewestHubs {
-		return true
-	}
-	relays += sources
 	return weak > relays && 2*relays <= m.tuning.Overlay.Near
 }
 
@@ -65,12 +58,33 @@ func (m *Machine) canvass(l *lane, best *Peer) {
 	if !m.dueAgain(&l.track.canvasses, canvassEvery) {
 		return
 	}
+	m.askForReferral(l, best)
+	if best == nil && l.orphaned() {
+		m.refresh(func(*Peer) bool { return true })
+	}
+}
+
+// seekHubs has a node that cannot be dialed ask for relays while it knows few. It hears of a new hub in no other way.
+// That may go on for ever, so it does not put off the canvass that trouble calls for.
+func (m *Machine) seekHubs(l *lane, best *Peer) {
+	if m.Reach != membership.Unreachable {
+		return
+	}
+	hubs := 0
+	for _, p := range m.Peers {
+		if !p.Far && !p.suspect && !p.Weak && !p.Source {
+			hubs++
+		}
+	}
+	if hubs < fewestHubs && m.dueAgain(&m.hubSearches, canvassEvery) {
+		m.askForReferral(l, best)
+	}
+}
+
+func (m *Machine) askForReferral(l *lane, best *Peer) {
 	if p := m.referrer(l, best); p != nil {
 		p.referring = true
 		m.out.Send(p.conn, &Refer{Lane: l.number, From: l.cursor})
-	}
-	if best == nil && l.orphaned() {
-		m.refresh(func(*Peer) bool { return true })
 	}
 }
 

@@ -37,6 +37,8 @@ func (m *Machine) review(l *lane) {
 	}
 	if m.lacksChoice(l, present, best) {
 		m.canvass(l, best.peer)
+	} else {
+		m.seekHubs(l, best.peer)
 	}
 	if present.grade < gone || best.grade < gone {
 		l.orphanSince = 0

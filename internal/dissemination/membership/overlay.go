@@ -97,7 +97,7 @@ type Goal struct {
 	// Content makes do with the near and random links that there are.
 	Content bool
 	// Guest is for a node that has not been reached. It leaves the sources to those who know no relay,
-	// and does not soon call again where it has lost a link.
+	// and does not soon call again where it has lost a link that it wanted.
 	Guest bool
 }
 
@@ -212,7 +212,7 @@ func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most in
 	var dials []string
 	for _, i := range o.random.Perm(len(contacts)) {
 		e := o.book.index[contacts[i].Address]
-		if e == nil || len(o.dials) >= most || e.Source && e.spurnedUntil > now {
+		if e == nil || len(o.dials) >= most {
 			continue
 		}
 		// Two that are about as far from a third may well be near each other.
@@ -355,7 +355,7 @@ func (o *Overlay) Remove(now time.Duration, link *Link) {
 	for _, address := range [...]string{link.Address, link.Dialed} {
 		if e := o.book.index[address]; e != nil {
 			e.retryAt = max(e.retryAt, now+o.jitter(probation))
-			if o.guest && !link.InUse {
+			if o.guest && link.Wanted && !link.InUse {
 				e.spurnedUntil = now + o.jitter(shunFor)
 			}
 		}

@@ -17,7 +17,7 @@ func TestEveryNumberOfAGossipTuningCanBeForced(t *testing.T) {
 	}
 	policy := Gossip(Settings{Mode: Fixed, Values: values}, rand.New(rand.NewPCG(1, 2)))
 	tuning := policy.Tune(&gossip.View{Now: time.Hour})
-	tuning.FillerBytes = value // it serves measuring
+	tuning.FillerBytes, tuning.TrainLength = value, value // they serve measuring
 	tuning.Share, tuning.Most = tuning.Share/100, tuning.Most/100
 	tuning.GainingPace, tuning.LosingPace = tuning.GainingPace/100, tuning.LosingPace/100
 	tuning.RelayShare, tuning.LeafShare = tuning.RelayShare/100, tuning.LeafShare/100

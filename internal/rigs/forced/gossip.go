@@ -42,6 +42,8 @@ var (
 	nearKnob           = knob("gossip_near_neighbors", 0, membership.LeastPlaces+membership.PassingLinks)
 	randomKnob         = knob("gossip_random_neighbors", 0, membership.LeastPlaces+membership.PassingLinks)
 	mostKnob           = knob("gossip_most_neighbors", 0, membership.LeastPlaces+membership.PassingLinks)
+	guestsKnob         = knob("gossip_most_guests", 0, 10000)
+	spacingKnob        = knob("gossip_spacing_seconds", 0, 10)
 	// The shares are the odds of a push to a child, of a push to any other
 	// neighbor, of a price being drawn blindly, and of a neighbor counting as in another zone.
 	pushKnob  = knob("gossip_push_share", 0, 1)
@@ -98,6 +100,7 @@ func (g *GossipPolicy) Tune(v *gossip.View) gossip.Tuning {
 	if g.Mode() == Fixed { // to draw these too would change the run of every seed that has random settings
 		t.Trouble, t.MostBacklog = g.wait(troubleKnob, t.Trouble), g.wait(backlogKnob, t.MostBacklog)
 		t.Doubt, t.ChokeMemory = g.wait(doubtKnob, t.Doubt), g.wait(chokeKnob, t.ChokeMemory)
+		t.Spacing, o.MostGuests = g.wait(spacingKnob, t.Spacing), g.count(guestsKnob, 1, o.MostGuests)
 		t.RacingPace = g.count(racingKnob, 100, t.RacingPace)
 		t.RelayShare, t.LeafShare = g.count(relayShareKnob, 100, t.RelayShare), g.count(leafShareKnob, 100, t.LeafShare)
 	}
