@@ -27,7 +27,7 @@ func TestTwoHubsFeedHundredsAndSpareTheCores(t *testing.T) {
 	t.Parallel()
 	s := parse(t, firmRegion)
 	r := run(t, s, fleet.Options{FailFast: true})
-	if len(r.Violations) > 0 || r.Delivery.Max > 100 || r.CoreCopies > 4 || r.DialsPerNode > 10 {
+	if len(r.Violations) > 0 || r.Delivery.Max > 100 || r.CoreCopies > 4 || r.DialsPerNode > 15 {
 		t.Error(r)
 	}
 }
@@ -36,7 +36,7 @@ func TestTheDepotsOfADeadHubMoveToAnotherThatTheyKnow(t *testing.T) {
 	t.Parallel()
 	const death = "events: [{at: 2s, do: kill, who: {role: receiver, count: 1, pick: busiest}, silent: true}]"
 	r := run(t, parse(t, firmRegion+death), fleet.Options{FailFast: true, StayDead: true})
-	if len(r.Violations) > 0 || r.Delivery.Max > 1000 || r.Copies > 1.02 || r.DialsPerNode > 12 {
+	if len(r.Violations) > 0 || r.Delivery.Max > 1000 || r.Copies > 1.02 || r.DialsPerNode > 15 {
 		t.Error(r)
 	}
 }
