@@ -63,7 +63,7 @@ func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
 		})
 	}
 	for name, c := range map[string]struct{ draw, seed int64 }{
-		"a load that steps up": {200016, 200033}, "a cold start": {200029, 200029}, "a very long link": {176, 176},
+		"a load that steps up": {200016, 200033}, "a cold start": {200029, 200034}, "a very long link": {176, 176},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
