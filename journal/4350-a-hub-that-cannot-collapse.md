@@ -22,6 +22,10 @@ has those above it. Only the rows with a "before" were measured by themselves.
 | A writer's wait for a processor is taken off a piece's time | Real, 10 depots on a busy machine: the estimate fell from 126 to 19 MB/s in a calm stream | Shown by a unit test only |
 | A depot imports only if its parent says that it is overloaded, and later than a hub would. A hub avoids depots as parents | 12 late draws of a firm | 10, without the last rule, which was not measured |
 
+Together, after a pause of 0.8 s, on two processors: 300 depots at 4,000 commands a second waited 832, 876 and 868 ms at worst, in 105 to
+108 MB. 120 at 40,000 waited 868 and 835 ms, in 128 and 138 MB. v0.5.0 never fed the 300, and took 3.2 to 12.4 s with the 120.
+Before the last two rows and the newcomers of journal 4351, fleet-hubs had nobody late, and a p99 of 128 ms with 2,500 receivers and 166 with 10,000.
+
 ## Options
 
 - **One scan for each round,** as the study's patch has it, gives each feed a turn, where a child has one for all its bulk.
@@ -46,4 +50,7 @@ sending all 1,290 MB/s. It was the benchmark: 120 readers in one process could n
 - A hub's estimate is a lower bound, and still sinks to its trains' figure while the stream pauses.
 - Of the first 100 draws of a firm (`fleetsim --firm`), 18 were late before the last row. Most of those that I read have no named
   zones, a thin link between regions, or a cold start at the peak. In draw 4 a depot never caught up.
-- Depots that wait at a hub for the first command of an empty log took 3 s to start in the benchmark. Not traced.
+- Depots that wait at a hub for the first command of an empty log took 3 s to start in the benchmark. In one run of six, some had
+  nothing after 10 s. Not traced.
+- A crowd that restarts on busy hosts put its cores 1,852 and 455 ms behind on two seeds of eight. v0.5.0's worst was 164. A node
+  that remembered having been reached would restart as it did before, which was not tried.
