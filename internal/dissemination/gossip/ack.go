@@ -26,6 +26,7 @@ type timed struct {
 	flightBytes int
 	// ackedBefore is the uplink's ackedBytes when it left.
 	ackedBefore int
+	ownWait     time.Duration
 	ahead       flow.Ledger
 	need        Need
 }
@@ -85,6 +86,7 @@ func (m *Machine) book(p *Peer, need Need, bytes int) {
 	} else {
 		p.UnackedPieces, p.untimed.pieces = p.UnackedPieces+1, p.untimed.pieces+1
 	}
+	m.uplink.unackedBytes += bytes
 	m.setBacklog(m.BacklogBytes + bytes)
 	m.uplink.ledger.Add(m.wall, bytes)
 	m.uplink.bookedAt = m.Now
@@ -129,8 +131,11 @@ func (m *Machine) jammed() time.Duration {
 			return 0
 		}
 		least, several = min(least, m.wall-p.timed[0].at-2*p.Distance), several || p != m.uplink.feeds[0].child
+		if least < m.tuning.Slack+m.Backlog {
+			return 0
+		}
 	}
-	if !several || least < m.tuning.Slack+m.Backlog {
+	if !several {
 		return 0
 	}
 	return least
@@ -155,6 +160,16 @@ func (m *Machine) mute(p *Peer) bool {
 	return len(p.timed) > 0 && min(m.wall-p.timed[0].at, m.Now-p.heardAt) > patience
 }
 
+// NoteSendWait reports that something on a connection has waited so long for this node's processor before it was written.
+// That is no evidence about the line. The driver says so before it passes on an Ack.
+func (m *Machine) NoteSendWait(conn Conn, wait time.Duration) {
+	if p := m.conns[conn]; p != nil {
+		for i := range p.timed {
+			p.timed[i].ownWait = max(p.timed[i].ownWait, wait)
+		}
+	}
+}
+
 // onAck reports whether an Ack was owed.
 func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	if len(p.timed) == 0 {
@@ -173,11 +188,8 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	p.UnackedBulkBytes -= t.bulkBytes
 	m.uplink.acked.Add(m.Now, float64(t.bytes))
 	m.uplink.ackedBytes += t.bytes
-	unacked := 0
-	for _, other := range m.Peers {
-		unacked += other.UnackedBytes
-	}
-	m.setBacklog(min(m.BacklogBytes, unacked))
+	m.uplink.unackedBytes -= t.bytes
+	m.setBacklog(min(m.BacklogBytes, m.uplink.unackedBytes))
 	// A route that has become longer shows in both directions, and a queue only in one.
 	back := m.queueOf(p, ack.Sent)
 	m.noteWait(back)
@@ -187,7 +199,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 	}
 	p.longer, p.shared = longer, ack.Shared
 	d := Delivery{
-		Urgency: ack.Urgency, ArrivedAt: ack.Sent, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
+		Urgency: ack.Urgency, ArrivedAt: ack.Sent, OwnWait: t.ownWait, CarriedBytes: m.uplink.ackedBytes - t.ackedBefore,
 		Sample: flow.Sample{FlightBytes: t.flightBytes, Queue: max(ack.Queue-longer, 0), RoundTrip: p.Distance + 2*longer},
 		Need:   t.need, Took: m.wall - t.at - p.Distance - max(back-offsetMemory/driftParts, longer) - longer, Ahead: t.ahead, Bytes: t.bytes, LastBytes: t.lastBytes, Longer: longer, Shared: max(ack.Shared-longer, 0),
 	}
@@ -195,6 +207,7 @@ func (m *Machine) onAck(p *Peer, ack *Ack) bool {
 		train.acked(&d)
 	}
 	m.policy.Acked(&m.View, p, d)
+	m.noteQueue(p)
 	return true
 }
 

@@ -12,6 +12,7 @@
 // stream. Most nodes have one. A source is a core.
 //
 //	feed.go       the parent's end of a subscription: push or advertise
+//	serve.go      which feeds are looked at, and in what order
 //	shed.go       sending children away; precedence.go, which feed goes first
 //	slice.go      sending snapshots and history in slices, so that the live stream passes them
 //	track.go      the child's end; lane.go, one lane of it and its phases
@@ -26,6 +27,7 @@
 //	route.go      what a lane passes on to its children of the way above it
 //	offer.go      what a node tells its neighbors that it has
 //	peer.go       links and their round trips; ack.go, the queues that pieces meet
+//	reach.go      whether a node can be dialed; full.go, whether it has room for more
 //	train.go      timing the uplink; thrift.go, sparing it
 //	strand.go     further connections on a long link
 //	head.go       how far the stream has come

@@ -78,6 +78,11 @@ func New(now time.Duration, config Config) *Machine {
 	m.Home, m.spool.store, m.FormerCapacity = m.spoolLane(), config.Spool, config.FormerCapacity
 	m.awake.Advance(now, 0)
 	m.conns, m.overlay = map[Conn]*Peer{}, membership.New(m.Now, config.Address, config.Holder, m.Zone, config.Seeds, config.Rand)
+	m.Processors, m.hadRoomAt = max(config.Processors, 1), m.Now
+	m.overlay.SetPlaces(placesFor(m.Processors, config.Sockets))
+	if !m.Source {
+		m.Reach = membership.Untried
+	}
 	m.tune()
 	return m
 }
@@ -148,6 +153,8 @@ func (m *Machine) pulse() {
 	m.pulsedAt = m.Now
 	m.tune()
 	m.tendPeers()
+	m.tendReach()
+	m.watchRoom()
 	m.tendFeeds()
 	m.tendSpool()
 	m.tendReaders()
@@ -161,6 +168,9 @@ func (m *Machine) pulse() {
 func (m *Machine) tune() {
 	m.ownBlockRate = m.growth.perSecond(m.Now)
 	m.IntakeRate, m.BlockRate = m.intake.perSecond(m.Now), m.blockRate()
+	for _, f := range m.uplink.feeds {
+		m.countFeed(f)
+	}
 	m.Load, _ = m.fed()
 	m.HeldBack, m.Queued = m.waitingFeeds()
 	m.ShortOfTime = m.hostDelay() > shortHost
@@ -184,11 +194,13 @@ func (m *Machine) Receive(now time.Duration, conn Conn, message Message) {
 	m.begin(now)
 	if p := m.conns[conn]; p != nil && conn != p.conn {
 		m.onStrandMessage(p, p.strands[p.strandOf(conn)], message)
+		m.stirChild(p)
 	} else if p != nil {
 		m.hear(p)
 		if !m.dispatch(p, message) {
 			m.expel(p, "it broke the protocol")
 		}
+		m.stirChild(p)
 	}
 	m.settle()
 }
@@ -203,6 +215,8 @@ func (m *Machine) dispatch(p *Peer, message Message) bool {
 		m.onHello(p, message)
 	case *Contacts:
 		m.onContacts(p, message)
+	case *CallBack:
+		m.onCallBack(p)
 	case *Refer:
 		m.onRefer(p, message)
 	case *Status:

@@ -48,11 +48,16 @@ type Hello struct {
 	Key, Strand uint64
 }
 
-// Contacts names other nodes. With Referral, they answer a Refer.
+// Contacts names other nodes. With Referral, they answer a Refer, or the Hello of a caller for whom there is no room.
 type Contacts struct {
 	List     []membership.Contact
 	Referral bool
+	// Newcomers have not been reached yet.
+	Newcomers []membership.Contact
 }
+
+// CallBack asks the addressee to dial the sender's address, and to hang up.
+type CallBack struct{}
 
 // Refer asks who else offers a lane from a position.
 type Refer struct {
@@ -83,6 +88,10 @@ type Status struct {
 	// Shed has a bit for each lane that the addressee should take elsewhere.
 	Shed   uint32
 	Offers []Offer
+	// Reach is the sender's own.
+	Reach membership.Reach
+	// Spacing is as in its Tuning.
+	Spacing time.Duration
 }
 
 // Subscribe asks for a lane from a position on, up to but without the block Until.
@@ -175,18 +184,14 @@ type Errand struct {
 	Index, Number, Until uint64
 }
 
-// MaxFillerBytes bounds a Filler, and MaxTrainBytes those that go at once.
-const (
-	MaxFillerBytes = 128 << 10
-	trainLength    = 4
-	MaxTrainBytes  = trainLength * MaxFillerBytes
-)
+// MaxFillerBytes bounds a Filler.
+const MaxFillerBytes = 128 << 10
 
 // kinds makes a message of each kind, by the byte that stands for it on the wire.
 var kinds = [...]func() Message{
 	blank[Hello], blank[Contacts], blank[Refer], blank[Status], blank[Subscribe], blank[Verdict], blank[Unsubscribe],
 	blank[Credit], blank[Advert], blank[Pull], blank[Ack], blank[Filler], blank[Find], blank[Found], blank[Receipt],
-	blank[Errand], blank[Rank], blank[Crowded],
+	blank[Errand], blank[Rank], blank[Crowded], blank[CallBack],
 }
 
 func blank[T any, P interface {
@@ -214,6 +219,7 @@ func (*Receipt) kind() byte     { return 14 }
 func (*Errand) kind() byte      { return 15 }
 func (*Rank) kind() byte        { return 16 }
 func (*Crowded) kind() byte     { return 17 }
+func (*CallBack) kind() byte    { return 18 }
 
 // AppendMessage appends the encoding of m.
 func AppendMessage(b []byte, m Message) []byte { return appendFields(append(b, m.kind()), m.fields) }
@@ -266,12 +272,9 @@ func (m *Hello) fields(w *wire) {
 }
 
 func (m *Contacts) fields(w *wire) {
-	if w.in != nil {
-		m.List = membership.ReadContacts(w.in)
-	} else {
-		w.out = membership.AppendContacts(w.out, m.List)
-	}
+	w.contacts(&m.List)
 	w.flags(&m.Referral)
+	w.contacts(&m.Newcomers)
 }
 
 func (m *Refer) fields(w *wire) {
@@ -302,6 +305,8 @@ func (m *Status) fields(w *wire) {
 		}
 	}
 	w.numbers(&m.Elsewhere)
+	number(w, &m.Reach, maxCount)
+	w.spans(&m.Spacing)
 }
 
 func (m *Subscribe) fields(w *wire) {
@@ -363,6 +368,7 @@ func (m *Filler) fields(w *wire) {
 	}
 }
 
+func (*CallBack) fields(*wire)        {}
 func (*Crowded) fields(*wire)         {}
 func (m *Receipt) fields(w *wire)     { w.numbers(&m.Bytes) }
 func (m *Unsubscribe) fields(w *wire) { w.id(&m.ID) }

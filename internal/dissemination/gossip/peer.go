@@ -44,6 +44,10 @@ type neighborhood struct {
 	earlyBytes int
 	// statusesPaidAt is when the budget will have paid for the statuses so far.
 	statusesPaidAt time.Duration
+	// These space out its CallBacks, and the Refers of seekHubs.
+	callRequests, hubSearches backoff
+	// hadRoomAt is when it last had no Shortage.
+	hadRoomAt time.Duration
 }
 
 // link is the part of a Peer that policies do not see.
@@ -64,7 +68,7 @@ type link struct {
 	// distance and offset keep the least round trip and the least one-way delay.
 	distance, offset estimate.Least
 	// contacts came before the link was timed, and wait for that.
-	contacts []membership.Contact
+	contacts *Contacts
 
 	// probedAt is when it was asked for a sign of life, or 0 once it has given one.
 	// With probe, the next Status asks. suspect says that the answer is overdue.
@@ -90,12 +94,16 @@ type link struct {
 	reloadAt time.Duration
 	// findsPaidAt is when the budget will have paid for its Finds so far.
 	findsPaidAt time.Duration
-	// referring says that it was sent a Refer and may answer.
+	// referring says that it may send a referral: it was sent a Refer, or was dialed and may be full.
 	referring bool
+	// callBackAt is when it may next be called back.
+	callBackAt time.Duration
 
 	// turn and servedBytes are those of the feed that was served last.
 	turn, servedBytes uint64
 	slicing           slicing
+	// meetsQueue says that it counts among uplink.queuedChildren.
+	meetsQueue bool
 	// rank is its latest.
 	rank Rank
 	// crowded says that its latest Ack came in a pause, and pausedUntil when it may be sent bulk again.
@@ -120,6 +128,11 @@ type link struct {
 // empty if the other side called. holder is the name in its certificate, and source says that this is a core's.
 func (m *Machine) Connected(now time.Duration, conn Conn, dialed, holder string, source bool) {
 	m.begin(now)
+	if dialed == "" {
+		m.setReach(membership.Reached)
+	} else {
+		m.calledBack(dialed, holder)
+	}
 	p := m.linkTo(dialed, source)
 	if p != nil {
 		m.overlay.EndDial(dialed)
@@ -149,21 +162,27 @@ func (m *Machine) linkTo(dialed string, source bool) *Peer {
 func (m *Machine) greet(conn Conn, dialed, holder string, source bool) {
 	p := &Peer{link: link{conn: conn, bundle: bundle{key: m.random.Uint64() | 1}, heardAt: m.Now, leastQueue: maxSpan}}
 	p.Link = membership.Link{Contact: membership.Contact{Source: source, Distance: membership.Unknown}, Holder: holder, Dialed: dialed}
+	if !source {
+		p.Reach = membership.Untried
+	}
+	p.referring = dialed != ""
 	m.conns[conn], m.strangers = p, append(m.strangers, p)
 	m.out.Send(conn, &Hello{Address: m.address, Zone: m.Zone, Key: p.key})
 	m.TalkedBytes += helloBytes
 	m.sendContacts(p)
 	m.sendStatus(p)
-	if len(m.strangers) > membership.MaxLinks {
+	m.askForCall(p)
+	if len(m.strangers) > m.overlay.MaxLinks() {
 		m.disconnect(m.strangers[0])
 	}
 }
 
 func (m *Machine) sendContacts(p *Peer) {
 	if m.tuning.Thrift < Terse {
-		list := m.overlay.Sample()
-		m.TalkedBytes += contactBytes * len(list)
-		m.out.Send(p.conn, &Contacts{List: list})
+		contacts := &Contacts{}
+		contacts.List, contacts.Newcomers = m.overlay.Sample(m.Now)
+		m.TalkedBytes += contactBytes * (len(contacts.List) + len(contacts.Newcomers))
+		m.out.Send(p.conn, contacts)
 	}
 }
 
@@ -230,6 +249,7 @@ func (m *Machine) forget(p *Peer) {
 	delete(m.conns, p.conn)
 	m.dropStrands(p)
 	m.endSlices(p)
+	m.uplink.unackedBytes -= p.UnackedBytes
 	m.Peers, m.strangers, m.owed = slices.DeleteFunc(m.Peers, is), slices.DeleteFunc(m.strangers, is), slices.DeleteFunc(m.owed, is)
 	m.overlay.Remove(m.Now, &p.Link)
 	m.endFeeds(func(f *feed) bool { return f.child == p })
@@ -252,6 +272,10 @@ func (m *Machine) onHello(p *Peer, hello *Hello) {
 		return
 	}
 	p.Address, p.Name, p.Zone, p.farKey = hello.Address, nameOf(p.Holder+hello.Address), hello.Zone, hello.Key
+	if p.Dialed == p.Address {
+		p.Reach = membership.Reached
+	}
+	m.nameOthers(p)
 	m.Peers, m.strangers = append(m.Peers, p), slices.DeleteFunc(m.strangers, func(other *Peer) bool { return other == p })
 	if loser := m.overlay.Add(m.Now, &p.Link); loser != nil {
 		m.disconnect(m.peerOf(loser))
@@ -266,10 +290,15 @@ func (m *Machine) onContacts(p *Peer, message *Contacts) {
 			m.out.Dial(address)
 		}
 	case p.Samples == 0 && len(m.Peers) > 1:
-		p.contacts = message.List
+		p.contacts = message
 	default:
-		m.overlay.Learn(m.Now, &p.Link, message.List)
+		m.learn(p, message)
 	}
+}
+
+func (m *Machine) learn(p *Peer, contacts *Contacts) {
+	m.overlay.Learn(m.Now, &p.Link, contacts.List)
+	m.overlay.LearnNewcomers(m.Now, &p.Link, contacts.Newcomers)
 }
 
 func (m *Machine) onStatus(p *Peer, s *Status) {
@@ -286,13 +315,16 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 		}
 		p.Distance, p.Samples = p.distance.Add(m.Now, min(roundTrip, membership.Unknown-1), distanceMemory), p.Samples+1
 		m.Nearest, m.linkedAt = min(m.Nearest, p.Distance), cmp.Or(m.linkedAt, m.Now)
-		m.overlay.Learn(m.Now, &p.Link, p.contacts)
-		p.contacts = nil
+		if p.contacts != nil {
+			m.learn(p, p.contacts)
+			p.contacts = nil
+		}
 	}
 	if s.Echo >= p.unheardSince {
 		p.unheardSince = 0
 	}
 	p.Status, p.WantedByPeer, p.statusAt, p.statusWall = *s, s.Wanted, m.Now, m.wall
+	m.overlay.SetReach(m.Now, &p.Link, s.Reach)
 	p.statusHead, p.Far = m.head, m.policy.Far(&m.View, p)
 	p.Weak = !p.Source && s.Share < m.tuning.RelayShare
 	p.tickStamp = max(p.tickStamp, s.TickStamp)
@@ -357,7 +389,7 @@ func (m *Machine) sendStatus(p *Peer) {
 	s := &Status{
 		Sent: m.wall, Probe: p.probe, Wanted: p.Wanted, Strands: p.wanted, TickStamp: m.tick.Stamp, OldestIndex: m.source.archive.FirstIndex,
 		Nearest: m.Nearest, Height: t.Height, Capacity: t.Capacity, Share: t.Share, Most: t.Most, Home: m.Home,
-		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere,
+		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere, Reach: m.Reach, Spacing: t.Spacing,
 	}
 	s.Load, s.Laggards = m.fed()
 	if p.statusAt > 0 {

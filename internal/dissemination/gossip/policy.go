@@ -45,6 +45,10 @@ type View struct {
 	Peers  []*Peer
 	// FormerCapacity is as in the Config.
 	FormerCapacity int
+	// Processors is as in the Config, and at least 1.
+	Processors int
+	// Reach says whether others can dial the node.
+	Reach membership.Reach
 	// Nearest is the shortest round trip to any neighbor.
 	Nearest time.Duration
 	// IntakeRate is the bytes a second that the node takes in or publishes.
@@ -141,6 +145,8 @@ type Delivery struct {
 	// of it may have been spent in the neighbor's own downlink.
 	Took, Longer, Shared time.Duration
 	Ahead                flow.Ledger
+	// OwnWait is how long it may have waited for this node's processor before it reached the line.
+	OwnWait time.Duration
 	// Bytes is how much the acknowledgment covers, and LastBytes the last piece of that.
 	Bytes, LastBytes int
 	// CarriedBytes is how much all neighbors have acknowledged since it was sent.
@@ -186,10 +192,14 @@ type Tuning struct {
 	// Share is how many lanes the node ought to feed, and Most how many it can, in
 	// hundredths.
 	Share, Most int
+	// Spacing is the least time between blocks at which its processors can feed its children.
+	Spacing time.Duration
 	// With RelayShare or more, a node can pass an import on. Below LeafShare it is only a last resort.
 	RelayShare, LeafShare int
 	// FillerBytes, unless 0, are to be sent now to time the uplink.
 	FillerBytes int
+	// TrainLength asks that they be spread over so many neighbors, since a few have far less downlink than this uplink.
+	TrainLength int
 	// Flood has Push asked about neighbors that did not subscribe.
 	Flood bool
 	// Margin is by how much another parent must be cheaper, and Review how often

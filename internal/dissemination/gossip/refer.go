@@ -7,11 +7,15 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/dissemination/membership"
 )
 
 const (
 	// maxReferrals is how many nodes a referral names.
 	maxReferrals = 6
+	// fewestHubs leave a choice when one has died.
+	fewestHubs = 3
 	// canvassEvery is the least time between a track's canvasses.
 	canvassEvery = 250 * time.Millisecond
 )
@@ -54,12 +58,33 @@ func (m *Machine) canvass(l *lane, best *Peer) {
 	if !m.dueAgain(&l.track.canvasses, canvassEvery) {
 		return
 	}
+	m.askForReferral(l, best)
+	if best == nil && l.orphaned() {
+		m.refresh(func(*Peer) bool { return true })
+	}
+}
+
+// seekHubs has a node that cannot be dialed ask for relays while it knows few. It hears of a new hub in no other way.
+// That may go on for ever, so it does not put off the canvass that trouble calls for.
+func (m *Machine) seekHubs(l *lane, best *Peer) {
+	if m.Reach != membership.Unreachable {
+		return
+	}
+	hubs := 0
+	for _, p := range m.Peers {
+		if !p.Far && !p.suspect && !p.Weak && !p.Source {
+			hubs++
+		}
+	}
+	if hubs < fewestHubs && m.dueAgain(&m.hubSearches, canvassEvery) {
+		m.askForReferral(l, best)
+	}
+}
+
+func (m *Machine) askForReferral(l *lane, best *Peer) {
 	if p := m.referrer(l, best); p != nil {
 		p.referring = true
 		m.out.Send(p.conn, &Refer{Lane: l.number, From: l.cursor})
-	}
-	if best == nil && l.orphaned() {
-		m.refresh(func(*Peer) bool { return true })
 	}
 }
 
@@ -100,6 +125,9 @@ func (m *Machine) onRefer(asker *Peer, refer *Refer) {
 	}
 	var choices []choice
 	for _, p := range m.Peers {
+		if p.Reach != membership.Reached {
+			continue
+		}
 		q, offered := m.bestRoute(p.Status.Offers, refer.Lane, refer.From, m.since(p))
 		q = p.quote(q, refer.Lane, 1)
 		fit := offered && !p.Weak && q.hasRoom() && !slices.Contains(q.Path, asker.Name)

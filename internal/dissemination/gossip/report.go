@@ -47,6 +47,8 @@ type Report struct {
 	// Connected says that every lane of some track is fed.
 	Connected bool
 	HeldBytes int
+	// Shortage is what has long kept the node from serving more receivers.
+	Shortage  Shortage
 	Neighbors []NeighborReport
 	Readings  []estimate.Reading
 	// Decisions are the latest few, oldest first.
@@ -70,7 +72,7 @@ func (m *Machine) Report(now time.Duration) Report {
 	m.begin(now)
 	report := Report{
 		Counters: m.counters, HeldBytes: m.cache.bytes, Readings: m.policy.Readings(&m.View), Decisions: slices.Clone(m.decisions),
-		Connected: slices.ContainsFunc(m.offers(maxTracks), Offer.fed),
+		Shortage: m.lastingShortage(), Connected: slices.ContainsFunc(m.offers(maxTracks), Offer.fed),
 	}
 	for _, p := range m.Peers {
 		n := NeighborReport{Conn: p.conn, Address: p.Address, Source: p.Source, RoundTrip: p.RoundTrips.Mean(), UnackedBytes: p.UnackedBytes}
@@ -79,7 +81,7 @@ func (m *Machine) Report(now time.Duration) Report {
 			if len(m.tracks) > 0 && m.tracks[0].lanes[number].parent != nil && m.tracks[0].lanes[number].parent.peer == p {
 				n.PushesLanes = append(n.PushesLanes, number)
 			}
-			if slices.ContainsFunc(m.uplink.feeds, func(f *feed) bool { return f.child == p && f.lane == number }) {
+			if p.takes(number) {
 				n.TakesLanes = append(n.TakesLanes, number)
 			}
 		}

@@ -77,11 +77,15 @@ type entry struct {
 	seed bool
 	// measured says that Distance and Source are this node's own findings.
 	measured bool
+	// untried says that nobody is known to have reached it. It gets one call at most.
+	untried bool
 	// promising says that it is about as far from some distant node as this one is.
 	promising bool
 	failures  int
 	// retryAt and shunnedUntil hold back dials; the second also turns calls away.
 	retryAt, shunnedUntil time.Duration
+	// spurnedUntil holds back those that would only fill the view.
+	spurnedUntil time.Duration
 	// shunnedSource says that it was a source that earned the shun. Anybody may
 	// have claimed a source's address.
 	shunnedSource bool
@@ -102,6 +106,7 @@ type book struct {
 // add returns the entry for an address. A new one replaces another at random.
 func (b *book) add(now time.Duration, address string) *entry {
 	if e := b.index[address]; e != nil {
+		e.untried = false
 		return e
 	}
 	if len(b.entries) >= bookSize+b.seeds {
@@ -120,6 +125,15 @@ func (b *book) remove(e *entry) {
 	i := slices.Index(b.entries, e)
 	b.entries = slices.Delete(b.entries, i, i+1)
 	delete(b.index, e.Address)
+}
+
+func (b *book) removeAll(match func(*entry) bool) {
+	b.entries = slices.DeleteFunc(b.entries, func(e *entry) bool {
+		if match(e) {
+			delete(b.index, e.Address)
+		}
+		return match(e)
+	})
 }
 
 // pick returns a random entry that fits, or nil.

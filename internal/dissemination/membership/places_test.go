@@ -11,7 +11,7 @@ import (
 
 // fullOverlay returns one whose every place is taken by a child.
 func fullOverlay() (*membership.Overlay, []*membership.Link) {
-	o, links := newOverlay("self"), make([]*membership.Link, membership.MaxLinks)
+	o, links := newOverlay("self"), make([]*membership.Link, membership.LeastPlaces+membership.PassingLinks)
 	for i := range links {
 		links[i] = link(fmt.Sprint(i), "", time.Millisecond)
 		links[i].InUse = true
@@ -38,5 +38,74 @@ func TestAFullNodeKeepsTheChildrenThatHaveNoOtherParent(t *testing.T) {
 	newest.Sole = true
 	if _, closes := o.Review(time.Second, goal, false); len(closes) == 0 || slices.Contains(closes, newest) {
 		t.Errorf("it closed %d links, or the wrong one", len(closes))
+	}
+}
+
+// names reports whether an overlay passes an address on, in any way.
+func names(o *membership.Overlay, now time.Duration, address string) bool {
+	reached, newcomers := o.Sample(now)
+	return slices.ContainsFunc(append(reached, newcomers...), func(c membership.Contact) bool { return c.Address == address })
+}
+
+func TestOnlyAnAddressThatWasReachedIsPassedOnOrCalled(t *testing.T) {
+	for _, reach := range []membership.Reach{membership.Reached, membership.Untried, membership.Unreachable} {
+		o, caller := newOverlay("self"), link("caller", "", time.Millisecond)
+		caller.Reach = membership.Untried
+		o.Add(0, caller)
+		o.SetReach(0, caller, reach)
+		passedOn := names(o, time.Second, caller.Address)
+		o.Remove(0, caller)
+		dials, _ := o.Review(time.Second, goal, false)
+		if want := reach == membership.Reached; passedOn != want || slices.Contains(dials, caller.Address) != want {
+			t.Errorf("with the reach %d, it is passed on: %t, and the calls go to %v", reach, passedOn, dials)
+		}
+	}
+}
+
+func TestTheIdleLinksOfGuestsStayAsFarAsThereIsRoom(t *testing.T) {
+	const guests = 1000
+	for _, c := range []struct{ places, mostGuests, want int }{{2000, 2000, guests}, {2000, 600, 600}, {300, 2000, 300}} {
+		o, taken, hub := newOverlay("self"), 0, goal
+		o.SetPlaces(c.places)
+		for i := range guests {
+			l := link(fmt.Sprint(i), "", time.Millisecond)
+			l.Reach, l.Weak, l.WantedByPeer = membership.Unreachable, true, true
+			if o.Add(0, l) == nil {
+				taken++
+			}
+		}
+		hub.MostGuests = c.mostGuests
+		if _, closes := o.Review(time.Second, hub, false); taken-len(closes) != c.want {
+			t.Errorf("%+v: it took %d and closed %d", c, taken, len(closes))
+		}
+	}
+}
+
+func TestNewcomersAreNamedOnlyWhileEverybodyElseHasBeenReached(t *testing.T) {
+	o, newcomer, other := newOverlay("self"), link("newcomer", "", time.Millisecond), link("other", "", time.Millisecond)
+	newcomer.Reach, other.Reach = membership.Untried, membership.Unreachable
+	o.Add(0, newcomer)
+	fresh, overdue := names(o, 0, "newcomer"), names(o, time.Second, "newcomer")
+	o.Add(0, other)
+	if beside := names(o, 0, "newcomer"); !fresh || overdue || beside {
+		t.Errorf("it is named at once: %t, later: %t, and beside one that cannot be dialed: %t", fresh, overdue, beside)
+	}
+}
+
+func TestANewcomerGetsOneCallAndIsNotPassedOnForLong(t *testing.T) {
+	o, via, calls := newOverlay("self"), link("via", "", time.Millisecond), 0
+	o.Add(0, via)
+	o.LearnNewcomers(0, via, []membership.Contact{{Address: "newcomer"}})
+	if names(o, 4*time.Second, "newcomer") {
+		t.Error("it is passed on")
+	}
+	for now := time.Duration(0); now < time.Minute; now += time.Second {
+		if dials, _ := o.Review(now, goal, false); slices.Contains(dials, "newcomer") {
+			calls++
+			o.DialFailed(now, "newcomer")
+		}
+	}
+	if calls != 1 {
+		t.Errorf("it got %d calls", calls)
 	}
 }
