@@ -17,7 +17,6 @@ import (
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/commands"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
-	"tidewater.example/tidewater/internal/storage/restore"
 )
 
 // ExpiredError says that what was asked for begins before the archive does. Its field Oldest is the oldest index there.
@@ -70,7 +69,7 @@ type Query struct {
 
 // Read yields the commands of a query, in order. It skips none in silence: it ends after an error,
 // such as an [*ExpiredError], a [*GapError] or a [*DamageError]. So does a backup of a stopped core,
-// before the commands that the core had only accepted. Each command is the caller's to keep.
+// before the commands that the core had only accepted, or if its log may end too soon. Each command is the caller's to keep.
 func (a *Archive) Read(ctx context.Context, q Query) iter.Seq2[tidewater.Command, error] {
 	return func(yield func(tidewater.Command, error) bool) {
 		for batch, err := range a.ReadBatches(ctx, q) {
@@ -114,7 +113,7 @@ func (a *Archive) read(ctx context.Context, q Query, take func([]tidewater.Comma
 	}
 	h, blocks := source.history, archive.NewQuery(at.Index, q.Since, q.Until)
 	filter := commands.Filter{From: at.Index, Keys: q.Keys}
-	for block, err := range restore.ReadCommitted(ctx, a.store, h, blocks) {
+	for block, err := range source.committed.Read(ctx, blocks) {
 		if err != nil {
 			return err
 		}

@@ -10,21 +10,27 @@ import (
 
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // source is a subscribe.Past.
 type source struct {
 	fmt.Stringer
-	history *archive.History
+	history   *archive.History
+	committed restore.Committed
 }
 
 func (a *Archive) source(ctx context.Context) (source, error) {
 	h, err := archive.OpenHistory(ctx, a.store, 0, a.credentials)
-	return source{a.store, h}, err
+	if err != nil {
+		return source{}, err
+	}
+	committed, err := restore.OpenCommitted(ctx, a.store, h)
+	return source{a.store, h, committed}, err
 }
 
-func (s source) NextIndex() uint64               { return s.history.End.NextIndex }
+func (s source) NextIndex() uint64               { return s.committed.End.NextIndex }
 func (s source) Open() (subscribe.Cursor, error) { return &cursor{source: s, stop: func() {}}, nil }
 
 type cursor struct {
@@ -46,7 +52,7 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 	if c.reached = 0; err != nil {
 		return nil, asAtANode(err, at.Index)
 	}
-	if !more {
+	if !more || block.Number > c.committed.End.Block {
 		return c.idle(ctx, at)
 	}
 	c.reached = block.NextIndex()
@@ -75,7 +81,7 @@ func (c *cursor) idle(ctx context.Context, at subscribe.Position) (*stream.Signe
 
 // end returns an empty block after the last, if the history as it is there admits a position.
 func (c *cursor) end(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
-	last, err := c.history.Header(ctx, c.history.End.Block)
+	last, err := c.history.Header(ctx, c.committed.End.Block)
 	if err != nil {
 		return nil, err
 	}

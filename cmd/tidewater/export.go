@@ -24,11 +24,13 @@ type exportCommand struct {
 	Epoch uint64   `help:"Read the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
 
 	Accepted bool `help:"Also print the last commands of a stopped core, or of its backup, that it had only accepted. They may never have been committed."`
+	Yes      bool `help:"Do not fail if the log may end too soon. \"tidewater verify\" shows why it may."`
 }
 
 // Help is the long text of the command.
 func (exportCommand) Help() string {
-	return "It needs no running core. It prints only committed commands, and fails if a core had accepted later ones when it stopped."
+	return "It needs no running core. It prints only committed commands. It then fails if a core had accepted later ones " +
+		"when it stopped, or if its log may end too soon."
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -58,7 +60,16 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	err := export(ctx, query, printBlock)
 	if undecided, ok := errors.AsType[*store.UndecidedError](err); ok {
-		err = c.exportAccepted(undecided, query, filter, printBlock)
+		if err := c.exportAccepted(undecided, query, filter, printBlock); err != nil {
+			return cmp.Or(out.Flush(), err)
+		}
+		err = undecided.After
+	}
+	if errors.Is(err, store.ErrInDoubt) {
+		if c.Yes {
+			return out.Flush()
+		}
+		err = fmt.Errorf("%w; give --yes if this is the best that is left", err)
 	}
 	return cmp.Or(out.Flush(), err)
 }
@@ -122,7 +133,11 @@ func (c *exportCommand) exportArchive(ctx context.Context, q archive.Query,
 	if q.From == 0 && q.Since == 0 && h.Oldest.NextIndex > 1 {
 		fmt.Fprintf(os.Stderr, "tidewater: the archive begins at index %d\n", h.Oldest.NextIndex)
 	}
-	for block, err := range restore.ReadCommitted(ctx, objects, h, q) {
+	committed, err := restore.OpenCommitted(ctx, objects, h)
+	if err != nil {
+		return err
+	}
+	for block, err := range committed.Read(ctx, q) {
 		if err == nil {
 			err = visit(h.Charter.Epoch, block)
 		}

@@ -64,6 +64,7 @@ func lastHeader(ctx context.Context, h *archive.History) (stream.Header, error) 
 func (s *Source) takeNote(ctx context.Context, objects archive.Store) error {
 	s.Report.Backup, s.Report.Bounded = true, true
 	n, err := readNote(ctx, objects)
+	s.lacksNote = err != nil
 	switch {
 	case err == nil:
 		s.Report, s.spans, s.legacy, s.votes, s.Founders = n.report(), n.spans(), n.Legacy, n.Votes, n.Founders

@@ -75,8 +75,10 @@ func TestABackupYieldsNoAcceptedCommandAsACommittedOne(t *testing.T) {
 	objects := restoretest.Objects{FS: r.fs, Dir: "/backup"}
 	h, err := archive.OpenHistory(t.Context(), objects, 0, nil)
 	r.must(err)
+	committed, err := restore.OpenCommitted(t.Context(), objects, h)
+	r.must(err)
 	read := func(q archive.Query) (last uint64, _ error) {
-		for block, err := range restore.ReadCommitted(t.Context(), objects, h, q) {
+		for block, err := range committed.Read(t.Context(), q) {
 			if err != nil {
 				return last, err
 			}

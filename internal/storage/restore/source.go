@@ -29,6 +29,8 @@ type Source struct {
 	checkpoints []checkpoint
 	// votes are those after its last decided block, by rising slot.
 	votes []store.Vote
+	// lacksNote is for a backup that was not finished, or whose note is damaged.
+	lacksNote bool
 	reader
 }
 

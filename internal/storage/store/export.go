@@ -10,30 +10,46 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// ErrInDoubt ends the commands of a log that has a Report.Doubt.
+var ErrInDoubt = errors.New("the log may end too soon")
+
 // UndecidedError ends the committed commands of a stopped core's log, or of a backup of it, if accepted ones follow.
 // That core had not learned whether those were committed.
 type UndecidedError struct {
 	// Blocks are what the accepts make. They have at least one command.
 	Blocks []stream.Block
 	Epoch  stream.Epoch
+	// After is the error, if any, with which a reader ends who takes those too.
+	After error
 }
 
-// Undecided returns an *UndecidedError if blocks that were made of accepts have any command.
-func Undecided(epoch stream.Epoch, blocks []stream.Block) error {
-	if !slices.ContainsFunc(blocks, func(b stream.Block) bool { return b.Count > 0 }) {
-		return nil
+// EndError returns the error with which the committed commands of a log end, given the blocks that may follow them.
+// It is nil if those have no command, and the end is neither lost nor in doubt.
+func (r Report) EndError(epoch stream.Epoch, undecided []stream.Block) error {
+	short := Report{Lost: r.Lost}.Err()
+	if short == nil && r.Doubt != nil {
+		short = fmt.Errorf("%w: %w", ErrInDoubt, r.Doubt)
 	}
-	return &UndecidedError{blocks, epoch}
+	if !slices.ContainsFunc(undecided, func(b stream.Block) bool { return b.Count > 0 }) {
+		return short
+	}
+	return &UndecidedError{undecided, epoch, short}
 }
 
 func (e *UndecidedError) Error() string {
-	return fmt.Sprintf("the commands %d to %d were only accepted when this log's core stopped, so it cannot tell whether they were committed",
+	text := fmt.Sprintf("the commands %d to %d were only accepted, for all that this log tells, and may never have been committed",
 		e.Blocks[0].FirstIndex, e.Blocks[len(e.Blocks)-1].NextIndex()-1)
+	if e.After != nil {
+		return fmt.Sprintf("%v; %s", e.After, text)
+	}
+	return text
 }
+
+func (e *UndecidedError) Unwrap() error { return e.After }
 
 // Export visits the blocks of a log that is not in use, from the one with an index to the last.
 // That includes a log that was set aside, after which it fails at the gap.
-// It changes nothing. If the log's end is lost or undecided, it says so after the blocks before that.
+// It changes nothing. If the log's end is lost, in doubt or undecided, it says so after the blocks before that.
 func Export(fs vfs.FS, dir string, from uint64, visit func(stream.Epoch, stream.Block) error) error {
 	l, err := lockLog(fs, dir, false)
 	if err != nil {
@@ -61,19 +77,23 @@ func (l *Log) export(from uint64, visit func(stream.Epoch, stream.Block) error) 
 		aside := newLog(asideFS{l.fs, a}, l.dir)
 		err := aside.export(from, visit)
 		aside.readers.close()
-		if _, undecided := errors.AsType[*UndecidedError](err); err != nil && !undecided { // The gap follows.
+		if undecided, ok := errors.AsType[*UndecidedError](err); ok {
+			err = undecided.After
+		}
+		if err != nil && !errors.Is(err, ErrInDoubt) { // The gap follows anyway.
 			return err
 		}
 		from = a.Next
 	}
-	if _, err = l.load(); err != nil {
+	t, err := l.load()
+	if err != nil {
 		return err
 	}
-	end := Report{Lost: l.lostEnd()}.Err()
+	r := Report{Lost: l.lostEnd(), Doubt: errors.Join(l.doubtLastWrite(t.torn), l.doubtGap())}
 	if next := l.reach().NextIndex(); from > next {
-		return cmp.Or(end, fmt.Errorf("index %d is beyond the log, whose last is %d", from, next-1))
+		return cmp.Or(Report{Lost: r.Lost}.Err(), fmt.Errorf("index %d is beyond the log, whose last is %d", from, next-1))
 	}
-	end = cmp.Or(end, Undecided(l.meta.epoch(), l.ending.unfinished))
+	end := r.EndError(l.meta.epoch(), l.ending.unfinished)
 	if from >= l.last.NextIndex() {
 		return end
 	}

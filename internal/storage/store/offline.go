@@ -148,7 +148,7 @@ func (l *Log) verify() (Report, error) {
 		}
 	}
 	l.describeHoles(&r)
-	r.Doubt = l.doubtEnd(l.ending.noted)
+	r.Doubt = errors.Join(l.doubtEnd(l.ending.noted), l.doubtGap())
 	for _, c := range l.checkpoints {
 		if damaged, _ := l.halvesDiffer(c.name()); damaged {
 			r.BadCheckpoint = fmt.Errorf("the file %s is %w, which costs no command by itself", c.name(), ErrDamaged)

@@ -108,11 +108,9 @@ func (v *View) load(options ViewOptions) (err error) {
 		return err
 	}
 	v.Legacy, v.report.BadSnapshot = l.legacy, cmp.Or(commitErr, v.report.BadSnapshot)
+	v.report.Doubt = l.doubtLastWrite(v.report.Torn)
 	if !l.meta.content.current {
-		v.Votes, v.report.Doubt = l.w.votes(), l.doubtEnd(l.ending.noted)
-		if v.report.Torn && !v.report.Backup {
-			v.report.Doubt = errTorn
-		}
+		v.Votes = l.w.votes()
 	}
 	for _, file := range l.checkpoints {
 		c, err := l.readCheckpoint(file)
@@ -132,6 +130,26 @@ func (v *View) load(options ViewOptions) (err error) {
 	}
 	v.Spans = append(v.Spans, span)
 	return nil
+}
+
+// doubtLastWrite says why a log that was loaded may lack the last that its core has stored.
+func (l *Log) doubtLastWrite(torn bool) error {
+	switch {
+	case l.meta.content.current:
+		return nil
+	case torn && !l.meta.backup:
+		return errTorn
+	default:
+		return l.doubtEnd(l.ending.noted)
+	}
+}
+
+// doubtGap returns ErrGap if a log that was loaded has votes which its blocks and accepts do not lead up to.
+func (l *Log) doubtGap() error {
+	if l.meta.content.current || l.w.gap.End().Slot == 0 {
+		return nil
+	}
+	return ErrGap
 }
 
 func (v *View) loadAside() error {
@@ -156,8 +174,8 @@ func (v *View) loadAside() error {
 // Report describes the log, with the holes that reads have met so far.
 func (v *View) Report() Report {
 	r := v.report
-	if v.Gap().End().Slot > 0 {
-		r.Doubt = errors.Join(r.Doubt, ErrGap)
+	if gap := v.log().doubtGap(); gap != nil {
+		r.Doubt = errors.Join(r.Doubt, gap)
 	}
 	for _, l := range v.logs {
 		l.describeHoles(&r)
