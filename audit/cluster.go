@@ -113,17 +113,13 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 	for _, name := range c.nodes() {
 		c.members[name] = new(member)
 	}
-	reserved, release, err := loopback.Reserve(1+len(c.cores), 0)
+	reserved, release, err := loopback.Reserve(1, 0)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, release)
 	c.embeddedAt = reserved[0]
-	advertised := map[link]string{}
-	for i, core := range c.cores {
-		advertised[link{embedded, core}] = reserved[1+i]
-	}
-	c.board, err = newSwitchboard(ctx, slices.Concat(c.peers(), sites, []string{outside}), c.peers(), advertised, c.note)
+	c.board, err = newSwitchboard(ctx, slices.Concat(c.peers(), sites, []string{outside}), c.peers(), c.note)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +134,14 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 		c.board.update(func() { c.board.tap = c.forger.tap })
 	}
 	return c, nil
+}
+
+// found begins the history that the running cores wait for.
+func (c *cluster) found(ctx context.Context, p program) {
+	_, err := p.run(ctx, append([]string{"found", "--authority", c.dir}, c.target().reach(embedded)...)...)
+	if ctx.Err() == nil {
+		c.note(err)
+	}
 }
 
 // close ends all nodes, and then the context that the cluster was founded with.

@@ -63,7 +63,7 @@ var slowFaults = []fault{
 	{"need late cores", (*nemesis).needLateCores},
 	{"back up", (*nemesis).backUp},
 	// These need a backup, so they come after it.
-	{"restore some cores", func(n *nemesis) { n.redoSome(n.restoreBesideRunning) }},
+	{"restore some cores", func(n *nemesis) { n.redoSome(n.restoreOne) }},
 	{"format some cores", func(n *nemesis) { n.redoSome(n.formatOne) }},
 	{"copy a backup into place", (*nemesis).copyBackupIntoPlace},
 }

@@ -227,7 +227,7 @@ func TestFrozenCopiesAreReadAndRestoredWhole(t *testing.T) {
 
 				restore := []string{
 					"restore", "--data-dir", f.path("restored"), "--credentials", f.credentials("core-1"),
-					"--from", f.path(source), "--cores", vacantAddress(t),
+					"--from", f.path(source),
 				}
 				if source == "data" && f.name == "format-5" { // Such a folder has no proof of where its log ends.
 					restore = append(restore, "--yes")
