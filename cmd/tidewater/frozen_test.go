@@ -223,15 +223,16 @@ func TestFrozenCopiesAreReadAndRestoredWhole(t *testing.T) {
 					flag = "--archive"
 				}
 				succeeds(t, "", "verify", flag, f.path(source))
-				f.checkCommands("the export", succeeds(t, "", "export", flag, f.path(source), "--from", fmt.Sprint(oldest)), oldest)
-
+				export := []string{"export", flag, f.path(source), "--from", fmt.Sprint(oldest)}
 				restore := []string{
 					"restore", "--data-dir", f.path("restored"), "--credentials", f.credentials("core-1"),
 					"--from", f.path(source),
 				}
 				if source == "data" && f.name == "format-5" { // Such a folder has no proof of where its log ends.
-					restore = append(restore, "--yes")
+					f.checkCommands("the export in doubt", fails(t, "may end too soon", "", export...), oldest)
+					export, restore = append(export, "--yes"), append(restore, "--yes")
 				}
+				f.checkCommands("the export", succeeds(t, "", export...), oldest)
 				succeeds(t, "", restore...)
 				defer f.serve("restored")()
 				f.run("operator", "found", "--authority", f.dir)

@@ -2,9 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/archive"
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
@@ -64,4 +66,20 @@ func TestAStoppedCoresBackupPassesNoOverruledCommandForACommittedOne(t *testing.
 	if read != 3 || end == nil {
 		t.Errorf("a Go reader gets %d results, and ends with %v", read, end)
 	}
+
+	s.submit("next")
+	s.launch(t, 0)
+	succeeds(t, "", "trim", "--dir", s.Dir, "--before", "4", "--yes")
+	config := tidewater.SubscriberConfig{Credentials: s.credentials(), Addresses: []string{s.Nodes[1].Address()}}
+	live := must(tidewater.NewSubscriber(config))(t)
+	defer func() { _ = live.Close() }()
+	var got []string
+	for command, err := range objects.Subscribe(s.ctx, live.Reader, tidewater.From(1)) {
+		got, end = append(got, string(command.Data)), err
+		if len(got) == 3 {
+			break
+		}
+	}
+	equal(t, "what a subscription gets across the trim", strings.Join(got, ","), "a1,a2,")
+	contains(t, "its end", fmt.Sprint(end), "ends before it")
 }

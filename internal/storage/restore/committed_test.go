@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -91,6 +92,71 @@ func TestABackupYieldsNoAcceptedCommandAsACommittedOne(t *testing.T) {
 	}
 	if last, err := read(archive.Query{Until: h.End.Time}); last != 3 || err != nil {
 		t.Errorf("a read of the time before the accepts ends at index %d: %v", last, err)
+	}
+}
+
+// exported reads a data folder or a backup, and returns the last index that it calls committed.
+func (r *rig) exported(dir string) (last uint64, _ error) {
+	if !strings.HasSuffix(dir, "backup") {
+		err := store.Export(r.fs, dir, 1, func(_ stream.Epoch, block stream.Block) error {
+			last = block.NextIndex() - 1
+			return nil
+		})
+		return last, err
+	}
+	objects := restoretest.Objects{FS: r.fs, Dir: dir}
+	h, err := archive.OpenHistory(r.t.Context(), objects, 0, nil)
+	r.must(err)
+	committed, err := restore.OpenCommitted(r.t.Context(), objects, h)
+	r.must(err)
+	for block, err := range committed.Read(r.t.Context(), archive.Query{}) {
+		if err != nil {
+			return last, err
+		}
+		last = block.NextIndex() - 1
+	}
+	return last, nil
+}
+
+func TestAnExportTakesNoShortLogForWhole(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	segment := r.lastSegment()
+	early := r.fs.Snapshot("/data")[filepath.Base(segment)]
+	r.accept(1)
+	r.must(r.log.Close())
+	files := r.fs.Snapshot("/data")
+	files[filepath.Base(segment)] = early
+	r.fs.Replace("/data", files)
+	_, err := restoretest.BackupIf(r.fs, "/data", "/backup", restoretest.Anyhow)
+	r.must(err)
+	for _, dir := range []string{"/data", "/backup"} {
+		if last, err := r.exported(dir); last != 3 || !errors.Is(err, store.ErrInDoubt) {
+			t.Errorf("%s ends at index %d: %v", dir, last, err)
+		}
+	}
+}
+
+func TestExportAndVerifyTellOfVotesPastAGap(t *testing.T) {
+	r := withGap(t)
+	if last, err := r.exported("/late"); last != 3 || !errors.Is(err, store.ErrGap) {
+		t.Errorf("the export ends at index %d: %v", last, err)
+	}
+	if report, err := store.Verify(r.fs, "/late"); err != nil || !errors.Is(report.Doubt, store.ErrGap) {
+		t.Errorf("verify's doubt is %v, and its error %v", report.Doubt, err)
+	}
+}
+
+func TestABackupWithoutItsNoteYieldsNoAcceptedCommand(t *testing.T) {
+	r := newRig(t)
+	r.grow(1)
+	r.checkpoint()
+	r.accept(1)
+	r.backUp("/backup")
+	r.must(r.fs.Remove("/backup/" + store.BackupNote))
+	last, err := r.exported("/backup")
+	if _, undecided := errors.AsType[*store.UndecidedError](err); last != 3 || !undecided || !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("it ends at index %d: %v", last, err)
 	}
 }
 
