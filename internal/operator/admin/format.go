@@ -72,6 +72,11 @@ func (r Report) CheckNoneIsTooOld() error {
 	return r.CheckCores(uint32(stream.Oldest))
 }
 
+// HasHeardAll reports whether every core, and every receiver on the roster, has told its status.
+func (r Report) HasHeardAll() bool {
+	return r.Fleet != nil && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Detail.NodeStatus == nil })
+}
+
 // CannotRead says, a line for each, who cannot read a format or may not. The report must have the fleet.
 func (r Report) CannotRead(format uint32) (whom []string) {
 	note := func(who string, reads uint32) {

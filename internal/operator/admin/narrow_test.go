@@ -1,9 +1,12 @@
 package admin
 
 import (
+	"errors"
+	"os"
 	"testing"
 
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
 func TestANarrowingThatIsCutShortStillRevokesTheEarlierFile(t *testing.T) {
@@ -29,4 +32,17 @@ func TestANarrowingThatIsCutShortStillRevokesTheEarlierFile(t *testing.T) {
 		}
 		check(t, asker.CheckRevoked(holderIn(t, f, "reached").Self()))
 	}
+}
+
+func TestARenewalBringsBackNoRightThatTheLastReleaseHasTakenAway(t *testing.T) {
+	f, err := CreateFolder(t.TempDir(), "test", []string{"east"})
+	check(t, err)
+	check(t, f.Issue(identity.Request{Role: identity.Client}, []string{"app"}, false))
+	check(t, f.sign(identity.Request{Name: "app", Role: identity.Client, Allow: []string{"east/"}}, nil)) // as v0.4.0 does, with no record
+	check(t, os.Remove(f.CredentialsFile("app")))
+	var failure error
+	if f.Issue(identity.Request{Role: identity.Client}, []string{"app"}, true) == nil && holderIn(t, f, "app").Self().Allowed.Check("west/") == nil {
+		failure = errors.New("the new file may submit under any key")
+	}
+	knownbug.Always(t, "`issue --renew` can bring back rights that v0.4.0 has taken away", failure)
 }

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
 func holderIn(t *testing.T, f *Folder, name string) *identity.Credentials {
@@ -176,4 +178,22 @@ func TestAKeyIsRotatedAfterASpareWasDiscarded(t *testing.T) {
 	if old == nil || spare == nil || kept != nil {
 		t.Errorf("the old key: %v; the discarded spare: %v; the new key: %v", old, spare, kept)
 	}
+}
+
+func TestKeepingAnUnusedSpareOfTheLastReleaseRevokesNoRunningMachine(t *testing.T) {
+	f, operator := runningSpare(t)
+	running := holderIn(t, f, "a").Self()
+	noted, err := f.issues()
+	check(t, err)
+	check(t, f.Replace(identity.Request{Name: "a"}, "unused:7400"))
+	// v0.4.0 keeps no record of issues, and puts the spare's revocation among the folder's own.
+	check(t, f.saveIssues(noted))
+	check(t, os.WriteFile(filepath.Join(f.dir, revocationsFile), holderIn(t, f, "a").Revocations(), 0o600))
+	var failure error
+	if _, err := f.Revoke(operator, []string{"a"}, true); err == nil {
+		failure = operator.CheckRevoked(running)
+	} else if !strings.Contains(err.Error(), "unused spare") {
+		t.Fatal(err)
+	}
+	knownbug.Always(t, "After a `cores replace` by v0.4.0, any `revoke` stops the former machine", failure)
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/agreement/sequencer"
@@ -15,6 +16,9 @@ import (
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
+
+// returnsWithin is how soon a node that runs, or has just been restarted, reports to some core.
+const returnsWithin = 3 * stream.Promise
 
 // firstFormat is the earliest format in which a core serves.
 type firstFormat struct {
@@ -75,12 +79,29 @@ func (c *Core) tryFirstFormat(ctx context.Context) error {
 	}
 	// A format cannot be taken back, so a roll that has skipped a release must halt at its first core.
 	if c.first.format == stream.Oldest {
-		err = c.surveyCores(ctx, true, c.node.Address()).CheckNoneIsTooOld()
+		err = c.checkNoneIsTooOld(ctx)
 		if err != nil {
 			return err
 		}
 	}
 	return c.finalize(ctx, c.first.format)
+}
+
+// checkNoneIsTooOld takes a node for stopped only if it stays silent. It may be restarting, or have reported to this
+// core before that restarted.
+func (c *Core) checkNoneIsTooOld(ctx context.Context) error {
+	for deadline := time.Now().Add(returnsWithin); ; {
+		last := time.Now().After(deadline)
+		report := c.surveyCores(ctx, true, c.node.Address())
+		err := report.CheckNoneIsTooOld()
+		if err != nil || last || report.HasHeardAll() {
+			return err
+		}
+		err = wake.After(ctx, stream.Promise/4)
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (c *Core) lacksFirstFormat() bool {

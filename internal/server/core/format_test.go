@@ -29,17 +29,24 @@ func TestNothingIsServedInFormat5AndAnOlderNodeHaltsTheRoll(t *testing.T) {
 		}
 		c.founding = true
 		var upgraded atomic.Bool
-		c.start(0)
-		c.cores[0].Describe(func(s *v1.NodeStatus) {
-			if !upgraded.Load() {
-				s.ReadsFormat = uint32(stream.Format5)
-			}
-		})
+		startOlder := func() {
+			c.start(0)
+			c.cores[0].Describe(func(s *v1.NodeStatus) {
+				if !upgraded.Load() {
+					s.ReadsFormat = uint32(stream.Format5)
+				}
+			})
+		}
+		startOlder()
 		c.start(1)
 		c.start(2)
 		for i := range c.cores {
 			c.awaitWaiting(i, "it would stop "+c.cores[0].Status().GetName()+". This release rolls only from v0.5.0")
 		}
+
+		c.stop(0) // A node that is silent for a moment has not gone.
+		time.Sleep(2 * stream.Promise)
+		startOlder()
 
 		for what, call := range map[string]func(context.Context) error{
 			"a read":   c.cores[1].ReadIndex,

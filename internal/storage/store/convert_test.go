@@ -139,7 +139,9 @@ func TestAReleasedFolderIsConvertedWholeWhereverThePowerFails(t *testing.T) {
 			if end, undecided := errors.AsType[*store.UndecidedError](err); undecided {
 				return append(all, end.Blocks...)
 			}
-			r.must(err)
+			if !errors.Is(err, store.ErrInDoubt) { // Those releases left no proof of the end.
+				r.must(err)
+			}
 			return all
 		}
 		r.config.Identity = before.Identity
