@@ -302,11 +302,13 @@ func TestPositionsOfTheFirstReleaseAreProtected(t *testing.T) {
 	// The folder is a backup as that release made them, too. Its last block ends at index 11, and 12 is only accepted.
 	succeeds(t, "", "restore", "--data-dir", filepath.Join(dir, "restored"), "--credentials", own, "--from", filepath.Join(dir, "data"), "--epoch", "2", "--yes")
 	succeeds(t, "", "format", "--data-dir", filepath.Join(dir, "formatted"), "--credentials", own)
-	for folder, want := range map[string][2]string{
+	wants := map[string][2]string{
 		"data":      {"command 12", "new"},
 		"restored":  {"command 12", "undone from 12"},
 		"formatted": {"undone from 1", "undone from 1"},
-	} {
+	}
+	for _, folder := range []string{"data", "restored", "formatted"} { // found refuses the old disk once it has begun a later history.
+		want := wants[folder]
 		server := must(core.Start(ctx, core.Config{
 			Node: node.Config{Credentials: must(identity.Load(own))(t)}, Cores: address, DataDir: filepath.Join(dir, folder), MarkDir: t.TempDir(),
 		}))(t)
