@@ -52,6 +52,9 @@ func (m *Machine) Fleet() Fleet {
 
 // usualUplink returns the part of a hub's uplink that two copies of the stream have, and all of any other relay's.
 func (s *Status) usualUplink() int {
+	if !s.HasGuests {
+		return s.Capacity
+	}
 	const twoCopies = 2 * 100 * Lanes
 	return int(float64(s.Capacity) * twoCopies / float64(twoCopies+max(s.Load-HubShare, 0)))
 }

@@ -1,6 +1,6 @@
 package gossip
 
-// A node is full if it has no place for another link, or feeds all that it can to children that cannot be dialed.
+// A node with guests is full if it has no place for another link, or feeds them all that it can.
 // It then names others to those who call, and says so in its Report.
 
 import (
@@ -34,6 +34,7 @@ const (
 func (m *Machine) shortage() Shortage {
 	hasNoChoice := func(p *Peer) bool { return p.Children > 0 && p.Reach == membership.Unreachable }
 	switch {
+	case !m.HasGuests:
 	case m.overlay.Full():
 		return ShortOfLinks
 	case m.Load > m.tuning.Most*9/10 && slices.ContainsFunc(m.Peers, hasNoChoice):
@@ -58,7 +59,7 @@ func (m *Machine) lastingShortage() Shortage {
 
 // nameOthers refers a caller that will have no lasting place here to relays with room.
 func (m *Machine) nameOthers(caller *Peer) {
-	if m.overlay.Full() && caller.Dialed == "" && !caller.Source {
+	if m.HasGuests && m.overlay.Full() && caller.Dialed == "" && !caller.Source {
 		m.onRefer(caller, &Refer{From: at(m.head, 0)})
 	}
 }

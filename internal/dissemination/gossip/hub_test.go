@@ -70,6 +70,9 @@ func TestAFullNodeNamesAnotherAndSaysThatItIsFull(t *testing.T) {
 
 func TestANeighborCannotHaveItsAddressCalledAgainAndAgain(t *testing.T) {
 	r := newRig(t, 1)
+	if dials := r.source.dials; dials > 0 {
+		t.Errorf("with no sign of a firewall, the core made %d calls", dials)
+	}
 	if reach := r.nodes[1].Reach; reach != membership.Reached {
 		t.Errorf("a receiver that can be dialed has the reach %d", reach)
 	}

@@ -78,11 +78,7 @@ func New(now time.Duration, config Config) *Machine {
 	m.Home, m.spool.store, m.FormerCapacity = m.spoolLane(), config.Spool, config.FormerCapacity
 	m.awake.Advance(now, 0)
 	m.conns, m.overlay = map[Conn]*Peer{}, membership.New(m.Now, config.Address, config.Holder, m.Zone, config.Seeds, config.Rand)
-	m.Processors, m.hadRoomAt = max(config.Processors, 1), m.Now
-	m.overlay.SetPlaces(placesFor(m.Processors, config.Sockets))
-	if !m.Source {
-		m.Reach = membership.Untried
-	}
+	m.Processors, m.sockets, m.hadRoomAt = max(config.Processors, 1), config.Sockets, m.Now
 	m.tune()
 	return m
 }
@@ -172,6 +168,7 @@ func (m *Machine) tune() {
 		m.countFeed(f)
 	}
 	m.Load, _ = m.fed()
+	m.watchGuests()
 	m.HeldBack, m.Queued = m.waitingFeeds()
 	m.ShortOfTime = m.hostDelay() > shortHost
 	if m.source.live {

@@ -52,8 +52,6 @@ type Hello struct {
 type Contacts struct {
 	List     []membership.Contact
 	Referral bool
-	// Newcomers have not been reached yet.
-	Newcomers []membership.Contact
 }
 
 // CallBack asks the addressee to dial the sender's address, and to hang up.
@@ -88,8 +86,9 @@ type Status struct {
 	// Shed has a bit for each lane that the addressee should take elsewhere.
 	Shed   uint32
 	Offers []Offer
-	// Reach is the sender's own.
-	Reach membership.Reach
+	// Reach and HasGuests are as in the sender's View.
+	Reach     membership.Reach
+	HasGuests bool
 	// Spacing is as in its Tuning.
 	Spacing time.Duration
 }
@@ -272,9 +271,12 @@ func (m *Hello) fields(w *wire) {
 }
 
 func (m *Contacts) fields(w *wire) {
-	w.contacts(&m.List)
+	if w.in != nil {
+		m.List = membership.ReadContacts(w.in)
+	} else {
+		w.out = membership.AppendContacts(w.out, m.List)
+	}
 	w.flags(&m.Referral)
-	w.contacts(&m.Newcomers)
 }
 
 func (m *Refer) fields(w *wire) {
@@ -305,7 +307,11 @@ func (m *Status) fields(w *wire) {
 		}
 	}
 	w.numbers(&m.Elsewhere)
+	if w.in == nil && m.Reach == membership.Reached && !m.HasGuests && m.Spacing == 0 {
+		return // absent fields are read as zeros
+	}
 	number(w, &m.Reach, maxCount)
+	w.flags(&m.HasGuests)
 	w.spans(&m.Spacing)
 }
 

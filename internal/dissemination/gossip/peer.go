@@ -46,6 +46,10 @@ type neighborhood struct {
 	statusesPaidAt time.Duration
 	// These space out its CallBacks, and the Refers of seekHubs.
 	callRequests, hubSearches backoff
+	// called says that somebody has dialed the node.
+	called bool
+	// sockets is as in the Config.
+	sockets int
 	// hadRoomAt is when it last had no Shortage.
 	hadRoomAt time.Duration
 }
@@ -68,7 +72,7 @@ type link struct {
 	// distance and offset keep the least round trip and the least one-way delay.
 	distance, offset estimate.Least
 	// contacts came before the link was timed, and wait for that.
-	contacts *Contacts
+	contacts []membership.Contact
 
 	// probedAt is when it was asked for a sign of life, or 0 once it has given one.
 	// With probe, the next Status asks. suspect says that the answer is overdue.
@@ -129,9 +133,8 @@ type link struct {
 func (m *Machine) Connected(now time.Duration, conn Conn, dialed, holder string, source bool) {
 	m.begin(now)
 	if dialed == "" {
+		m.called = true
 		m.setReach(membership.Reached)
-	} else {
-		m.calledBack(dialed, holder)
 	}
 	p := m.linkTo(dialed, source)
 	if p != nil {
@@ -162,16 +165,12 @@ func (m *Machine) linkTo(dialed string, source bool) *Peer {
 func (m *Machine) greet(conn Conn, dialed, holder string, source bool) {
 	p := &Peer{link: link{conn: conn, bundle: bundle{key: m.random.Uint64() | 1}, heardAt: m.Now, leastQueue: maxSpan}}
 	p.Link = membership.Link{Contact: membership.Contact{Source: source, Distance: membership.Unknown}, Holder: holder, Dialed: dialed}
-	if !source {
-		p.Reach = membership.Untried
-	}
 	p.referring = dialed != ""
 	m.conns[conn], m.strangers = p, append(m.strangers, p)
 	m.out.Send(conn, &Hello{Address: m.address, Zone: m.Zone, Key: p.key})
 	m.TalkedBytes += helloBytes
 	m.sendContacts(p)
 	m.sendStatus(p)
-	m.askForCall(p)
 	if len(m.strangers) > m.overlay.MaxLinks() {
 		m.disconnect(m.strangers[0])
 	}
@@ -179,17 +178,18 @@ func (m *Machine) greet(conn Conn, dialed, holder string, source bool) {
 
 func (m *Machine) sendContacts(p *Peer) {
 	if m.tuning.Thrift < Terse {
-		contacts := &Contacts{}
-		contacts.List, contacts.Newcomers = m.overlay.Sample(m.Now)
-		m.TalkedBytes += contactBytes * (len(contacts.List) + len(contacts.Newcomers))
-		m.out.Send(p.conn, contacts)
+		list := m.overlay.Sample()
+		m.TalkedBytes += contactBytes * len(list)
+		m.out.Send(p.conn, &Contacts{List: list})
 	}
 }
 
 // DialFailed reports that a Dial came to nothing.
 func (m *Machine) DialFailed(now time.Duration, address string) {
 	m.begin(now)
-	m.overlay.DialFailed(m.Now, address)
+	if !m.callsBack(address) {
+		m.overlay.DialFailed(m.Now, address)
+	}
 	m.settle()
 }
 
@@ -272,9 +272,6 @@ func (m *Machine) onHello(p *Peer, hello *Hello) {
 		return
 	}
 	p.Address, p.Name, p.Zone, p.farKey = hello.Address, nameOf(p.Holder+hello.Address), hello.Zone, hello.Key
-	if p.Dialed == p.Address {
-		p.Reach = membership.Reached
-	}
 	m.nameOthers(p)
 	m.Peers, m.strangers = append(m.Peers, p), slices.DeleteFunc(m.strangers, func(other *Peer) bool { return other == p })
 	if loser := m.overlay.Add(m.Now, &p.Link); loser != nil {
@@ -290,15 +287,10 @@ func (m *Machine) onContacts(p *Peer, message *Contacts) {
 			m.out.Dial(address)
 		}
 	case p.Samples == 0 && len(m.Peers) > 1:
-		p.contacts = message
+		p.contacts = message.List
 	default:
-		m.learn(p, message)
+		m.overlay.Learn(m.Now, &p.Link, message.List)
 	}
-}
-
-func (m *Machine) learn(p *Peer, contacts *Contacts) {
-	m.overlay.Learn(m.Now, &p.Link, contacts.List)
-	m.overlay.LearnNewcomers(m.Now, &p.Link, contacts.Newcomers)
 }
 
 func (m *Machine) onStatus(p *Peer, s *Status) {
@@ -315,10 +307,8 @@ func (m *Machine) onStatus(p *Peer, s *Status) {
 		}
 		p.Distance, p.Samples = p.distance.Add(m.Now, min(roundTrip, membership.Unknown-1), distanceMemory), p.Samples+1
 		m.Nearest, m.linkedAt = min(m.Nearest, p.Distance), cmp.Or(m.linkedAt, m.Now)
-		if p.contacts != nil {
-			m.learn(p, p.contacts)
-			p.contacts = nil
-		}
+		m.overlay.Learn(m.Now, &p.Link, p.contacts)
+		p.contacts = nil
 	}
 	if s.Echo >= p.unheardSince {
 		p.unheardSince = 0
@@ -389,7 +379,8 @@ func (m *Machine) sendStatus(p *Peer) {
 	s := &Status{
 		Sent: m.wall, Probe: p.probe, Wanted: p.Wanted, Strands: p.wanted, TickStamp: m.tick.Stamp, OldestIndex: m.source.archive.FirstIndex,
 		Nearest: m.Nearest, Height: t.Height, Capacity: t.Capacity, Share: t.Share, Most: t.Most, Home: m.Home,
-		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere, Reach: m.Reach, Spacing: t.Spacing,
+		Shed: m.shedLanes(p), Offers: m.offers(maxOffers), Elsewhere: m.source.archive.Elsewhere,
+		Reach: m.Reach, HasGuests: m.HasGuests, Spacing: t.Spacing,
 	}
 	s.Load, s.Laggards = m.fed()
 	if p.statusAt > 0 {

@@ -49,6 +49,8 @@ type View struct {
 	Processors int
 	// Reach says whether others can dial the node.
 	Reach membership.Reach
+	// HasGuests says that a neighbor cannot be dialed.
+	HasGuests bool
 	// Nearest is the shortest round trip to any neighbor.
 	Nearest time.Duration
 	// IntakeRate is the bytes a second that the node takes in or publishes.

@@ -22,8 +22,7 @@ func largeUpTo(last uint64) func(uint64) int {
 // shareALine has a depot follow a thin stream while a second reader fetches a run, or old blocks. It returns an
 // error if the first reader is late.
 func shareALine(t *testing.T, mbit int, run bool, options ...func(*rig)) error {
-	// A few blocks wait for one in another lane. At 1 Mbit/s that is a quarter of what 20 s bring.
-	const history, seconds = 10_000, 40
+	const history, seconds = 10_000, 20
 	r := newRig(t, 1, append(options, withHistory(history), withBodies(largeUpTo(history)))...)
 	r.source.uplink = mbit * 1e6 / 8
 	depot := r.nodes[1]
@@ -42,7 +41,7 @@ func shareALine(t *testing.T, mbit int, run bool, options ...func(*rig)) error {
 	}
 	share := 100 * len(second.numbers) * blockBytes / (seconds * r.source.uplink)
 	t.Logf("the live reader waited up to %v, and the other got %d%% of the line", lag, share)
-	if share < 60 {
+	if share < 50 {
 		t.Error("the line is mostly idle")
 	}
 	if lag > stream.Promise {

@@ -1,9 +1,11 @@
 package gossip
 
-// A node knows that it can be dialed once somebody has called it. Nobody would, since its address is not
-// passed on until then. So it asks a neighbor to call back, and asks ever more rarely while no call comes.
+// A node that has had a call can be dialed. One that has had none takes the same for granted, until most of its own calls
+// fail or a neighbor has guests, which are nodes that cannot be dialed. Then it asks a neighbor to call back, and asks ever
+// more rarely while no call comes. So a fleet without firewalls spends nothing on this, and has no hubs.
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/dissemination/membership"
@@ -16,28 +18,32 @@ const (
 	callBackEvery = deadAfter
 )
 
-// askForCall asks a neighbor that this node has dialed to call back, if that is due.
-func (m *Machine) askForCall(p *Peer) {
-	if !m.needsCall() || p.Dialed == "" {
+// tendReach asks for a call if that is due. Any neighbor may do, since firewalls differ, and so do releases.
+func (m *Machine) tendReach() {
+	if m.called || m.Source || len(m.Peers) == 0 || m.Now < m.callRequests.at {
 		return
 	}
-	if m.callRequests.wait > 0 {
+	switch {
+	case m.Reach != membership.Reached:
 		m.setReach(membership.Unreachable)
+	case m.overlay.MostCallsFail() || slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Status.HasGuests }):
+		m.setReach(membership.Untried)
+	default:
+		return
 	}
 	wait := clamp(callWaitGrowth*m.callRequests.wait, firstCallWait, longestCallWait)
 	m.callRequests = backoff{at: m.Now + wait, wait: wait}
-	m.out.Send(p.conn, &CallBack{})
+	m.out.Send(m.Peers[m.random.IntN(len(m.Peers))].conn, &CallBack{})
 }
 
-func (m *Machine) needsCall() bool {
-	return m.Reach != membership.Reached && m.Now >= m.callRequests.at
-}
-
-// tendReach asks again. Any neighbor may do, since firewalls differ, and so do releases.
-func (m *Machine) tendReach() {
-	if m.needsCall() && len(m.Peers) > 0 {
-		m.askForCall(m.Peers[m.random.IntN(len(m.Peers))])
+// watchGuests gives a node that has some all the places that it can afford, since they have few others to turn to.
+func (m *Machine) watchGuests() {
+	m.HasGuests = slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Reach == membership.Unreachable })
+	places := membership.LeastPlaces
+	if m.HasGuests {
+		places = placesFor(m.Processors, m.sockets)
 	}
+	m.overlay.SetPlaces(places)
 }
 
 func (m *Machine) setReach(reach membership.Reach) {
@@ -51,17 +57,13 @@ func (m *Machine) setReach(reach membership.Reach) {
 }
 
 func (m *Machine) onCallBack(p *Peer) {
-	if p.Reach != membership.Reached && m.Now >= p.callBackAt {
+	if p.Address != "" && m.Now >= p.callBackAt {
 		p.callBackAt = m.Now + callBackEvery
 		m.out.Dial(p.Address)
 	}
 }
 
-// calledBack notes a dial that has reached a neighbor.
-func (m *Machine) calledBack(address, holder string) {
-	for _, p := range m.Peers {
-		if p.Address == address && p.Holder == holder {
-			m.overlay.SetReach(m.Now, &p.Link, membership.Reached)
-		}
-	}
+// callsBack reports an address that only a call back would dial.
+func (m *Machine) callsBack(address string) bool {
+	return slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Address == address && p.callBackAt > 0 && p.Reach != membership.Reached })
 }

@@ -9,8 +9,7 @@ import (
 )
 
 // The connections of a rig with one receiver, in the order in which they open.
-// The connection between them is the call back.
-const firstConn, firstStrand gossip.Conn = 1, 3
+const firstConn, firstStrand gossip.Conn = 1, 2
 
 // newLongLink returns a rig whose one receiver has met a lost packet, and has strands since.
 func newLongLink(t *testing.T, seed uint64, strandSlowerBy time.Duration) (*rig, *rigNode) {

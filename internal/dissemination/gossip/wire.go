@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/dissemination/membership"
 )
 
 // Bounds on numbers from the wire, so that sums and products of them cannot overflow.
@@ -67,14 +66,6 @@ func (w *wire) flags(fields ...*bool) {
 		} else {
 			w.out = codec.AppendBool(w.out, *field)
 		}
-	}
-}
-
-func (w *wire) contacts(field *[]membership.Contact) {
-	if w.in != nil {
-		*field = membership.ReadContacts(w.in)
-	} else {
-		w.out = membership.AppendContacts(w.out, *field)
 	}
 }
 

@@ -77,8 +77,8 @@ type entry struct {
 	seed bool
 	// measured says that Distance and Source are this node's own findings.
 	measured bool
-	// untried says that nobody is known to have reached it. It gets one call at most.
-	untried bool
+	// answered says that a call of this node's own has got through.
+	answered bool
 	// promising says that it is about as far from some distant node as this one is.
 	promising bool
 	failures  int
@@ -106,7 +106,6 @@ type book struct {
 // add returns the entry for an address. A new one replaces another at random.
 func (b *book) add(now time.Duration, address string) *entry {
 	if e := b.index[address]; e != nil {
-		e.untried = false
 		return e
 	}
 	if len(b.entries) >= bookSize+b.seeds {

@@ -27,9 +27,6 @@ const (
 	// a dial counts as a link to be.
 	probation = stream.Promise / 4
 	shunFor   = 30 * stream.Promise
-	// crowdFor is how long after its start a node takes others' newcomers for its fellows. On the longest
-	// links, half of that has passed before it hears of any. A guest gives up on them after that half.
-	crowdFor = 2 * stream.Promise
 	// indifference is the round trip below which all neighbors are equally near.
 	indifference = stream.Promise / 1000
 	// mostThinning is how many times rarer the calls to seeds get in a long need.
@@ -39,14 +36,14 @@ const (
 	seedOdds = 32
 )
 
-// Reach says whether calls to a node's address get through. An address that has not been reached may be private,
-// and lead into the caller's own network. So it is not passed on, except as a newcomer's: see Sample.
+// Reach says whether calls to a node's address get through. If not, it may be private and lead into the caller's
+// own network, so it is not passed on.
 type Reach int
 
-// The zero value is also that of a node whose release does not tell.
 const (
+	// Reached is also what a node counts as while it has no cause for doubt, or if its release does not tell.
 	Reached Reach = iota
-	// Untried awaits its first call.
+	// Untried has asked for a call, and awaits it.
 	Untried
 	// Unreachable has asked for one in vain, and can link only to those whom it dials.
 	Unreachable
@@ -96,7 +93,7 @@ type Goal struct {
 	AllSeeds bool
 	// Content makes do with the near and random links that there are.
 	Content bool
-	// Guest is for a node that has not been reached. It leaves the sources to those who know no relay,
+	// Guest is for a node that is Unreachable. It leaves the sources to those who know no relay,
 	// and does not soon call again where it has lost a link that it wanted.
 	Guest bool
 }
@@ -118,11 +115,12 @@ type Overlay struct {
 	linksAt map[string]int
 	// places is how many lasting links there is room for.
 	places int
-	// guest is that of the latest Goal.
-	guest                bool
+	// guest is that of the latest Goal. wary says that this node or a neighbor was Unreachable then.
+	guest, wary bool
+	// unanswered is how many more calls to receivers have failed than have got through.
+	unanswered           int
 	dials                []dial
 	exploredAt, seededAt time.Duration
-	startedAt            time.Duration
 	// neededAt is when the present need began. Calls to seeds thin out from there.
 	neededAt time.Duration
 	// paidUntil is when the dials so far will have been paid for.
@@ -132,7 +130,6 @@ type Overlay struct {
 // New returns the Overlay of a holder's node at the address self.
 func New(now time.Duration, self, holder string, zone Zone, seeds []string, random *rand.Rand) *Overlay {
 	o := &Overlay{self: self, holder: holder, zone: zone, random: random, linksAt: map[string]int{}, places: LeastPlaces, book: book{index: map[string]*entry{}, random: random}}
-	o.startedAt = now
 	o.book.seeds, o.exploredAt, o.seededAt, o.neededAt = len(seeds), now, now-shunFor, now
 	for _, address := range seeds {
 		if address != self {
@@ -151,15 +148,15 @@ func (o *Overlay) MaxLinks() int { return o.places + PassingLinks }
 // Full reports that a further link would have no lasting place.
 func (o *Overlay) Full() bool { return len(o.links) >= o.places }
 
-// SetReach notes what has been learned of a link's address. One that has been reached stays so.
+// MostCallsFail reports that of those to receivers. It is a sign of a fleet behind firewalls.
+func (o *Overlay) MostCallsFail() bool { return o.unanswered > 0 }
+
+// SetReach notes what a link's other end says of its address.
 func (o *Overlay) SetReach(now time.Duration, link *Link, reach Reach) {
-	if link.Reach == Reached {
-		return
-	}
-	link.Reach = reach
-	if reach == Reached {
+	if link.Reach != Reached && reach == Reached {
 		o.book.add(now, link.Address)
 	}
+	link.Reach = reach
 }
 
 // SetSeeds replaces the seeds. Those before stay as ordinary contacts.
@@ -192,19 +189,6 @@ func (o *Overlay) Learn(now time.Duration, via *Link, contacts []Contact) {
 	}
 }
 
-// LearnNewcomers is Learn for the newcomers of a neighbor's Sample.
-func (o *Overlay) LearnNewcomers(now time.Duration, via *Link, contacts []Contact) {
-	for _, c := range contacts {
-		if c.Address == o.self {
-			continue
-		}
-		known := o.book.index[c.Address]
-		untried := known == nil || known.untried
-		o.Learn(now, via, []Contact{c})
-		o.book.index[c.Address].untried = untried
-	}
-}
-
 // Meet is Learn for contacts that are wanted as neighbors now. It returns the
 // addresses to dial: at most so many, and none known to be farther than within.
 func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most int, within time.Duration) []string {
@@ -227,37 +211,25 @@ func (o *Overlay) Meet(now time.Duration, via *Link, contacts []Contact, most in
 	return dials
 }
 
-// Sample returns contacts to tell a neighbor of: some links, and some of the book. Newcomers await their call back. They are
-// linked to this node, or have started with it. A crowd that starts together would otherwise not hear of itself for several
-// round trips, and would all turn to other zones.
-func (o *Overlay) Sample(now time.Duration) (reached, newcomers []Contact) {
+// Sample returns contacts to tell a neighbor of: some links, and some of the book. Where some
+// nodes cannot be dialed it passes on no hearsay, so that their addresses die out.
+func (o *Overlay) Sample() []Contact {
 	const each = MaxContacts / 4
-	hopeful := o.allAreReached(now)
-	add := func(c Contact, isReached bool) {
-		if isReached {
-			reached = append(reached, c)
-		} else if hopeful && (o.linksAt[c.Address] > 0 || now-o.startedAt < crowdFor) {
-			newcomers = append(newcomers, c)
-		}
-	}
-	links := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return l.Reach != Reached && !hopeful })
+	contacts := make([]Contact, 0, 3*each)
+	links := slices.DeleteFunc(slices.Clone(o.links), func(l *Link) bool { return l.Reach != Reached })
 	for _, i := range o.random.Perm(len(links))[:min(each, len(links))] {
-		add(links[i].Contact, links[i].Reach == Reached)
+		contacts = append(contacts, links[i].Contact)
 	}
 	for _, i := range o.random.Perm(len(o.book.entries))[:min(2*each, len(o.book.entries))] {
-		if e := o.book.entries[i]; e.failures == 0 && e.shunnedUntil == 0 {
-			add(e.Contact, !e.untried)
+		if e := o.book.entries[i]; e.failures == 0 && e.shunnedUntil == 0 && !o.doubts(e) {
+			contacts = append(contacts, e.Contact)
 		}
 	}
-	return reached, newcomers
+	return contacts
 }
 
-// allAreReached reports that no neighbor has waited for its call for longer than that takes. Only then is a newcomer likely to get one.
-func (o *Overlay) allAreReached(now time.Duration) bool {
-	return !slices.ContainsFunc(o.links, func(l *Link) bool {
-		return l.Reach != Reached && (l.Reach != Untried || now-l.Since > probation/4+4*l.Distance)
-	})
-}
+// doubts reports an address that may well be private.
+func (o *Overlay) doubts(e *entry) bool { return o.wary && !e.answered && !e.pinned() }
 
 // Add takes a link whose other end has said who it is. It returns a link that
 // must be closed, which may be that one, or nil.
@@ -270,12 +242,11 @@ func (o *Overlay) Add(now time.Duration, link *Link) *Link {
 		return link
 	}
 	// A certificate proves a source. An address is only what the other end says.
-	if link.Reach == Reached {
-		o.book.add(now, link.Address)
-	} else if o.book.index[link.Address] == nil && o.allAreReached(now) {
-		o.book.add(now, link.Address).untried = true
+	e := o.book.add(now, link.Address)
+	e.answered = e.answered || link.Dialed == link.Address
+	if link.Dialed != "" && !link.Source {
+		o.unanswered--
 	}
-	e := cmp.Or(o.book.index[link.Address], &entry{})
 	if e.shunnedUntil > now && e.shunnedHolder == link.Holder && (!link.Source || e.shunnedSource) {
 		return link
 	}
@@ -349,9 +320,6 @@ func (o *Overlay) Remove(now time.Duration, link *Link) {
 		o.DialFailed(now, link.Dialed)
 	}
 	o.measure(link)
-	if e := o.book.index[link.Address]; e != nil && e.untried {
-		o.book.remove(e)
-	}
 	for _, address := range [...]string{link.Address, link.Dialed} {
 		if e := o.book.index[address]; e != nil {
 			e.retryAt = max(e.retryAt, now+o.jitter(probation))
@@ -362,9 +330,13 @@ func (o *Overlay) Remove(now time.Duration, link *Link) {
 	}
 }
 
-// measure puts a link's distance in the book.
+// measure puts a link's distance in the book, or takes out an address that cannot be called. A shun stays.
 func (o *Overlay) measure(link *Link) {
-	if e := o.book.index[link.Address]; e != nil && link.Distance < Unknown {
+	switch e := o.book.index[link.Address]; {
+	case e == nil:
+	case link.Reach != Reached && !e.pinned() && e.shunnedUntil == 0:
+		o.book.remove(e)
+	case link.Distance < Unknown:
 		e.Distance, e.Zone, e.measured = link.Distance, link.Zone, true
 	}
 }
@@ -379,14 +351,16 @@ func (o *Overlay) Shun(now time.Duration, link *Link) {
 
 // DialFailed reports that a dial came to nothing.
 func (o *Overlay) DialFailed(now time.Duration, address string) {
-	if o.calling(address) {
-		o.paidUntil -= dialEvery // there was no handshake
-	}
 	o.EndDial(address)
-	if e := o.book.index[address]; e != nil {
+	o.paidUntil -= dialEvery // there was no handshake
+	e := o.book.index[address]
+	if e == nil || !e.pinned() {
+		o.unanswered++
+	}
+	if e != nil {
 		e.failures++
 		e.retryAt = now + o.jitter(probation/4<<min(e.failures, 3))
-		if (e.failures >= forgetAfter || e.untried) && !e.pinned() {
+		if e.failures >= forgetAfter && !e.pinned() || o.doubts(e) {
 			o.book.remove(e)
 		}
 	}
@@ -411,10 +385,11 @@ func (o *Overlay) jitter(d time.Duration) time.Duration {
 // links to close. A node that is in need, because its stream has stopped or no
 // neighbor has what it lacks, goes back to the seeds even if its view is full.
 func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []string, closes []*Link) {
-	o.guest = goal.Guest
-	if o.guest && now-o.startedAt >= crowdFor/2 { // its fellows are probably behind NAT too
-		o.book.removeAll(func(e *entry) bool { return e.untried })
+	o.wary = goal.Guest || slices.ContainsFunc(o.links, func(l *Link) bool { return l.Reach == Unreachable })
+	if goal.Guest && !o.guest { // those that it has heard of so far are probably behind firewalls too
+		o.book.removeAll(func(e *entry) bool { return o.doubts(e) && e.shunnedUntil == 0 })
 	}
+	o.guest = goal.Guest
 	for _, l := range o.links {
 		o.measure(l)
 	}

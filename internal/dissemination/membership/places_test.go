@@ -41,19 +41,18 @@ func TestAFullNodeKeepsTheChildrenThatHaveNoOtherParent(t *testing.T) {
 	}
 }
 
-// names reports whether an overlay passes an address on, in any way.
-func names(o *membership.Overlay, now time.Duration, address string) bool {
-	reached, newcomers := o.Sample(now)
-	return slices.ContainsFunc(append(reached, newcomers...), func(c membership.Contact) bool { return c.Address == address })
+// names reports whether an overlay passes an address on.
+func names(o *membership.Overlay, address string) bool {
+	return slices.ContainsFunc(o.Sample(), func(c membership.Contact) bool { return c.Address == address })
 }
 
-func TestOnlyAnAddressThatWasReachedIsPassedOnOrCalled(t *testing.T) {
+func TestAnAddressInDoubtIsNeitherPassedOnNorCalled(t *testing.T) {
 	for _, reach := range []membership.Reach{membership.Reached, membership.Untried, membership.Unreachable} {
 		o, caller := newOverlay("self"), link("caller", "", time.Millisecond)
-		caller.Reach = membership.Untried
 		o.Add(0, caller)
 		o.SetReach(0, caller, reach)
-		passedOn := names(o, time.Second, caller.Address)
+		o.Review(0, goal, false)
+		passedOn := names(o, caller.Address)
 		o.Remove(0, caller)
 		dials, _ := o.Review(time.Second, goal, false)
 		if want := reach == membership.Reached; passedOn != want || slices.Contains(dials, caller.Address) != want {
@@ -81,28 +80,20 @@ func TestTheIdleLinksOfGuestsStayAsFarAsThereIsRoom(t *testing.T) {
 	}
 }
 
-func TestNewcomersAreNamedOnlyWhileEverybodyElseHasBeenReached(t *testing.T) {
-	o, newcomer, other := newOverlay("self"), link("newcomer", "", time.Millisecond), link("other", "", time.Millisecond)
-	newcomer.Reach, other.Reach = membership.Untried, membership.Unreachable
-	o.Add(0, newcomer)
-	fresh, overdue := names(o, 0, "newcomer"), names(o, time.Second, "newcomer")
-	o.Add(0, other)
-	if beside := names(o, 0, "newcomer"); !fresh || overdue || beside {
-		t.Errorf("it is named at once: %t, later: %t, and beside one that cannot be dialed: %t", fresh, overdue, beside)
-	}
-}
-
-func TestANewcomerGetsOneCallAndIsNotPassedOnForLong(t *testing.T) {
-	o, via, calls := newOverlay("self"), link("via", "", time.Millisecond), 0
-	o.Add(0, via)
-	o.LearnNewcomers(0, via, []membership.Contact{{Address: "newcomer"}})
-	if names(o, 4*time.Second, "newcomer") {
-		t.Error("it is passed on")
-	}
+func TestBesideAGuestHearsayGetsOneCallAndIsNotPassedOn(t *testing.T) {
+	o, guest, calls := newOverlay("self"), link("guest", "", time.Millisecond), 0
+	guest.WantedByPeer = true
+	o.Add(0, guest)
+	o.SetReach(0, guest, membership.Unreachable)
+	o.Learn(0, guest, []membership.Contact{{Address: "rumored"}})
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
-		if dials, _ := o.Review(now, goal, false); slices.Contains(dials, "newcomer") {
+		dials, _ := o.Review(now, goal, false)
+		if names(o, "rumored") {
+			t.Fatal("it is passed on")
+		}
+		if slices.Contains(dials, "rumored") {
 			calls++
-			o.DialFailed(now, "newcomer")
+			o.DialFailed(now, "rumored")
 		}
 	}
 	if calls != 1 {

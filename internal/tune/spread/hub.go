@@ -1,6 +1,6 @@
 package spread
 
-// A hub is a receiver that feeds many, because they are far weaker or cannot be dialed. Nobody tells it so.
+// A hub is a receiver that feeds many, because they cannot be dialed. Nobody tells it so.
 //
 // Signal: the uplinks and loads of the neighbors in the zone that can be dialed, and the node's processors.
 // Action: a node with guests, which are neighbors that cannot be dialed, takes its part of what all around it feed.
@@ -10,6 +10,7 @@ package spread
 // It settles because a child that moves leaves the sum of the loads as it was.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,13 +32,19 @@ const (
 	guestExploreEvery      = time.Minute
 )
 
-// processorLanes returns how many lanes of so many bytes a second the node has the time to feed.
+// processorLanes returns how many lanes of so many bytes a second the node has the time to feed. Without guests it never has many.
 func processorLanes(v *gossip.View, laneRate float64) float64 {
+	if !v.HasGuests {
+		return math.Inf(1)
+	}
 	return processorFill * float64(max(v.Processors, 1)) / (pieceCost*v.BlockRate/gossip.Lanes + byteCost*laneRate)
 }
 
 // spacing returns the time between blocks that the node can afford for its children.
 func spacing(v *gossip.View) time.Duration {
+	if !v.HasGuests {
+		return 0
+	}
 	copies := float64(v.Load) / (100 * gossip.Lanes)
 	return time.Duration(copies * pieceCost / (smallPiecesFill * float64(max(v.Processors, 1))) * float64(time.Second))
 }
@@ -48,7 +55,7 @@ func isGuest(p *gossip.Peer) bool { return p.Reach == membership.Unreachable }
 func mostShare(v *gossip.View) float64 {
 	dependents := 0
 	for _, p := range v.Peers {
-		if p.Weak || isGuest(p) {
+		if v.HasGuests && p.Weak || isGuest(p) {
 			dependents++
 		}
 	}
@@ -58,7 +65,7 @@ func mostShare(v *gossip.View) float64 {
 // shareOfGuests returns the part that an uplink should have of the lanes that are fed around it, or 0 on a node without guests.
 // The neighbors' mean uplink says too little there: a guest's is of no use to other guests, and a hub knows few of the others' guests.
 func shareOfGuests(v *gossip.View, own float64) float64 {
-	if !slices.ContainsFunc(v.Peers, isGuest) {
+	if !v.HasGuests {
 		return 0
 	}
 	load, supply := v.Load, own
@@ -104,11 +111,9 @@ func (p *Policy) tuneLinks(v *gossip.View, o *membership.Goal) {
 	if p.share > hubShare {
 		o.Most = o.MostGuests
 	}
-	if v.Reach != membership.Reached {
+	if v.Reach == membership.Unreachable {
 		o.Guest, o.ExploreEvery = true, guestExploreEvery
 		o.Near, o.Random = min(o.Near, guestNear), guestRandom
-	}
-	if v.Reach == membership.Unreachable { // it is not the one to mend its zone's import
-		o.Standby = 0
+		o.Standby = 0 // it is not the one to mend its zone's import
 	}
 }

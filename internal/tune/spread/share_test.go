@@ -98,6 +98,7 @@ func TestHoweverWideItsUplinkANodeFeedsNoMoreThanItsProcessorsAllow(t *testing.T
 	const streamRate = 10e6
 	for processors, copies := range map[int]float64{1: 80, 4: 320} {
 		r := newRelay(streamRate)
+		r.view.HasGuests = true
 		r.view.Processors, r.view.BlockRate, r.view.FormerCapacity = processors, 200, 1<<40
 		r.tuning = r.policy.Tune(&r.view)
 		if got := r.limit() / streamRate; !about(got, copies) {

@@ -35,7 +35,10 @@ func (p *Policy) talkBudget() float64 { return talkShare * max(p.uplink.capacity
 
 // statusEvery returns the time between statuses that can wait. Each neighbor gets its turn as soon in a hub's large view as in a usual one.
 func (p *Policy) statusEvery(v *gossip.View) time.Duration {
-	least := leastStatusEvery * usualLinks / time.Duration(max(len(v.Peers), usualLinks))
+	least := leastStatusEvery
+	if v.HasGuests {
+		least = least * usualLinks / time.Duration(max(len(v.Peers), usualLinks))
+	}
 	return min(max(time.Duration(float64(time.Second)*statusBytes/statusShare/p.uplink.capacity), least), mostStatusEvery)
 }
 

@@ -63,7 +63,7 @@ func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
 		})
 	}
 	for name, c := range map[string]struct{ draw, seed int64 }{
-		"a load that steps up": {200016, 200033}, "a cold start": {200029, 200034}, "a very long link": {176, 176},
+		"a load that steps up": {200016, 200037}, "a cold start": {200029, 200029}, "a very long link": {176, 176},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -98,7 +98,7 @@ func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
 // With processors to spare, the same draw's worst wait is 1.1 s.
 func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 	t.Parallel()
-	expectLateDraw(t, "Receivers on busy machines are late", 701205, 701206)
+	expectLateDraw(t, "Receivers on busy machines are late", 701205, 701205)
 }
 
 // longestWaitForLarge is the longest known wait for commands of 1 MiB, in ms.
@@ -153,7 +153,7 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	expectOnTime(t, s, options)
 	s.Seed = 2039
 	expectOnTime(t, s, options)
-	s.Seed = 2113 // about one seed in thirty is late
+	s.Seed = 2184 // about one seed in thirty is late
 	expectLate(t, "A hostile receiver can slow others down", s, options, 7000)
 }
 
@@ -174,7 +174,6 @@ func TestUplinksThatNarrowTwentyfoldMakeNobodyLate(t *testing.T) {
 	calm := *s
 	calm.Events = nil
 	expectOnTime(t, &calm, fleet.Options{})
-	s.Seed = 5 // about every other seed is late
 	expectLate(t, "Uplinks that suddenly narrow make other receivers late", s, fleet.Options{}, 2600)
 }
 

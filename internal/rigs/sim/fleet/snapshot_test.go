@@ -48,9 +48,6 @@ func TestASnapshotFromSeveralCoresMakesNoOtherReaderLate(t *testing.T) {
 		for _, mbit := range []int{1, 3, 10, 30} {
 			t.Run(fmt.Sprint(roundTrip, " on ", mbit), func(t *testing.T) {
 				forDraws(t, fmt.Sprintf(loneDepot, roundTrip, mbit, 3*mbit), func(t *testing.T, s *scenario.Scenario) {
-					if roundTrip == "20ms" && mbit == 1 && s.Seed == lateSnapshotSeed { // the marked test below has that run
-						s.Seed = 13
-					}
 					if r := run(t, s, fleet.Options{SecondApplication: true}); len(r.Violations) > 0 || r.Loads.Finished != 1 {
 						t.Errorf("%+v: %v", r.Loads, r)
 					}
@@ -60,13 +57,11 @@ func TestASnapshotFromSeveralCoresMakesNoOtherReaderLate(t *testing.T) {
 	}
 }
 
-// About one seed in ten is late.
-const lateSnapshotSeed = 1
-
+// About one seed in twenty is late.
 func TestASnapshotOnALineThatTheStreamHalfFillsMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	s := parse(t, fmt.Sprintf(loneDepot, "20ms", 1, 3))
-	s.Seed = lateSnapshotSeed
+	s.Seed = 13
 	expectOnTime(t, s, fleet.Options{})
 	expectLate(t, "On the thinnest lines, a snapshot can make a depot's other readers late", s, fleet.Options{SecondApplication: true}, 4200)
 }
