@@ -147,9 +147,9 @@ func (m *Machine) jitter(d time.Duration) time.Duration {
 
 func (m *Machine) pulse() {
 	m.pulsedAt = m.Now
+	m.tendReach()
 	m.tune()
 	m.tendPeers()
-	m.tendReach()
 	m.watchRoom()
 	m.tendFeeds()
 	m.tendSpool()

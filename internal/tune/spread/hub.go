@@ -111,6 +111,7 @@ func (p *Policy) tuneLinks(v *gossip.View, o *membership.Goal) {
 	if p.share > hubShare {
 		o.Most = o.MostGuests
 	}
+	o.Content = o.Content || v.Reach == membership.Untried // what it has heard of may all be private
 	if v.Reach == membership.Unreachable {
 		o.Guest, o.ExploreEvery = true, guestExploreEvery
 		o.Near, o.Random = min(o.Near, guestNear), guestRandom
