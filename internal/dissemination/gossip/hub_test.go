@@ -30,6 +30,7 @@ func TestTheWorkForABacklogIsLinearInTheChildrenThatGetIt(t *testing.T) {
 		var puppets []*puppet
 		for range children {
 			p := r.addPuppet(r.source)
+			p.amend = func(s *gossip.Status) { s.Reach = membership.Unreachable }
 			p.subscribe(1, 1)
 			puppets = append(puppets, p)
 		}

@@ -164,9 +164,7 @@ func (m *Machine) pulse() {
 func (m *Machine) tune() {
 	m.ownBlockRate = m.growth.perSecond(m.Now)
 	m.IntakeRate, m.BlockRate = m.intake.perSecond(m.Now), m.blockRate()
-	for _, f := range m.uplink.feeds {
-		m.countFeed(f)
-	}
+	m.countFeeds()
 	m.Load, _ = m.fed()
 	m.watchGuests()
 	m.HeldBack, m.Queued = m.waitingFeeds()
