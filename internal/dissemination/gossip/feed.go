@@ -149,7 +149,8 @@ func (m *Machine) markLaggards() {
 // quote fills in the node's own load, with one more child in a lane.
 func (m *Machine) quote(q Quote, lane int) Quote {
 	load, laggards := m.fed()
-	q.Load, q.Laggards, q.Share, q.Most, q.Away = load+100, laggards+1, m.tuning.Share, m.tuning.Most, !m.Source && load > 0 && lane != m.Home
+	q.Load, q.Laggards, q.Share, q.Most = load+100, laggards+1, m.tuning.Share, m.tuning.Most
+	q.Away = !m.Source && load > 0 && lane != m.Home && !m.isHub()
 	return q
 }
 
@@ -329,14 +330,23 @@ func (m *Machine) mustWait(p *Peer, need Need) bool {
 // the uplink's backlog if other children meet a queue. That holds whatever the child says of its own.
 func (m *Machine) historyWait(p *Peer) time.Duration {
 	wait, short := min(p.Rest, longestQuiet)-(m.wall-p.ackedAt), m.tuning.Margin/2
+	if m.Backlog > short && m.othersMeetAQueue(p) {
+		wait = max(wait, m.Backlog-short/2)
+	}
+	return wait
+}
+
+func (m *Machine) othersMeetAQueue(p *Peer) bool {
+	if !m.HasGuests {
+		for _, f := range m.uplink.feeds {
+			m.noteQueue(f.child)
+		}
+	}
 	others := m.uplink.queuedChildren
 	if p.meetsQueue {
 		others--
 	}
-	if m.Backlog > short && others > 0 {
-		wait = max(wait, m.Backlog-short/2)
-	}
-	return wait
+	return others > 0
 }
 
 // noteQueue keeps a neighbor's part in uplink.queuedChildren up to date.

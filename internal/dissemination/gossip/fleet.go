@@ -50,6 +50,11 @@ func (m *Machine) Fleet() Fleet {
 	return Fleet{Uplink: weightedMedian(uplinks), HostDelay: delays[len(delays)*3/4], Spacing: min(spacing, mostSpacing)}
 }
 
+// IsHub reports a sender that ought to feed many guests.
+func (s *Status) IsHub() bool { return s.HasGuests && s.Share > HubShare }
+
+func (m *Machine) isHub() bool { return m.HasGuests && m.tuning.Share > HubShare }
+
 // usualUplink returns the part of a hub's uplink that two copies of the stream have, and all of any other relay's.
 func (s *Status) usualUplink() int {
 	if !s.HasGuests {

@@ -114,7 +114,8 @@ func (m *Machine) bestRoute(offers []Offer, lane int, cursor Position, since uin
 // quote fills in what a neighbor's Status says of its load, with so many more children.
 func (p *Peer) quote(q Quote, lane, more int) Quote {
 	s := &p.Status
-	q.Load, q.Laggards, q.Share, q.Most, q.Away = s.Load+100*more, s.Laggards+more, s.Share, s.Most, !p.Source && s.Load > 0 && lane != s.Home
+	q.Load, q.Laggards, q.Share, q.Most = s.Load+100*more, s.Laggards+more, s.Share, s.Most
+	q.Away = !p.Source && s.Load > 0 && lane != s.Home && !s.IsHub()
 	return q
 }
 

@@ -139,7 +139,7 @@ func (m *Machine) candidate(l *lane, present candidate, p *Peer, q Quote) candid
 	penalty := time.Duration(p.penalty.now(m.Now))
 	c.cost += penalty
 	servedBadly, orphanWouldImport := penalty > m.slack(p), p.Far && present.grade == gone
-	hubUnderGuest := m.tuning.Share > HubShare && p.Reach == membership.Unreachable // hundreds would hang on one depot's line
+	hubUnderGuest := m.isHub() && p.Reach == membership.Unreachable // hundreds would hang on one depot's line
 	if !q.hasRoom() || servedBadly || orphanWouldImport || hubUnderGuest {
 		c.grade = strained
 	}

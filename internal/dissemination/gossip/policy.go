@@ -168,7 +168,7 @@ type Quote struct {
 	// Distance and Far describe the link. Only the child fills them in.
 	Distance time.Duration
 	Far      bool
-	// Away says that the parent feeds another lane more than this one.
+	// Away says that the parent feeds another lane more than this one, and is no hub.
 	Away bool
 	// Behind is how long the child would wait for the parent to reach its position.
 	Behind time.Duration

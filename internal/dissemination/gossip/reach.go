@@ -23,10 +23,11 @@ func (m *Machine) tendReach() {
 	if m.called || m.Source || len(m.Peers) == 0 || m.Now < m.callRequests.at {
 		return
 	}
+	hadTime := m.linkedAt > 0 && m.Now-m.linkedAt >= firstCallWait // to be called without asking
 	switch {
 	case m.Reach != membership.Reached:
 		m.setReach(membership.Unreachable)
-	case m.overlay.MostCallsFail() || slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Status.HasGuests }):
+	case hadTime && m.overlay.MostCallsFail() || slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Status.HasGuests }):
 		m.setReach(membership.Untried)
 	default:
 		return

@@ -92,7 +92,7 @@ func sourceShare(v *gossip.View, relayShare, own float64) float64 {
 
 func isHubWithRoom(p *gossip.Peer) bool {
 	s := &p.Status
-	return !p.Source && !p.Far && p.Reach == membership.Reached && s.Share > gossip.HubShare && s.Load < s.Most*3/4
+	return !p.Source && !p.Far && s.IsHub() && s.Load < s.Most*3/4
 }
 
 // trainLength returns how many neighbors the node may have to feed at once. Against fewer, it would time their downlinks.
