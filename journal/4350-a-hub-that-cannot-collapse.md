@@ -1,5 +1,7 @@
 # A hub that cannot collapse
 
+Journal 4640 has since confined all this to nodes with neighbors that cannot be dialed. The figures are of commit 5d3ea837.
+
 **Problem.** On a firm's network most depots can only dial out, and a few receivers must feed hundreds each. v0.5.0 keeps
 128 links at most. With 120 depots on two processors, a real hub fell 5 to 8 s behind as the load rose to the peak and
 stayed there, sending 30 to 70 MB/s of the 1,290 needed. With 300 depots, some got nothing.

@@ -1,5 +1,7 @@
 # Passing on only the addresses that were reached
 
+**Journal 4640 has replaced this choice.** The figures are of commit 5d3ea837.
+
 **Problem.** Contacts spread whether or not anybody had reached them. A depot behind NAT called other depots' private
 addresses three times a second, for good, and those flushed the few hubs from every book.
 
