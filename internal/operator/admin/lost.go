@@ -83,6 +83,7 @@ type lossPlan struct {
 func planLoss(r Report, names []string) (plan lossPlan, _ error) {
 	listed, lost := map[string]bool{}, map[string]bool{}
 	var whole int
+	var drafts []string
 	var format uint32
 	for _, n := range r.Nodes {
 		agreement := n.Detail.GetAgreement()
@@ -100,6 +101,9 @@ func planLoss(r Report, names []string) (plan lossPlan, _ error) {
 		}
 		if agreement.GetWhole() {
 			whole++
+		}
+		if agreement.GetWhole() && n.Detail.GetEpoch() == 0 {
+			drafts = append(drafts, n.Name)
 		}
 	}
 	if len(plan.running) == 0 {
@@ -122,6 +126,10 @@ func planLoss(r Report, names []string) (plan lossPlan, _ error) {
 	case r.Leader != "":
 		return plan, fmt.Errorf("%s leads, so no blackout waits for %s; use 'tidewater cores replace' or 'tidewater cores remove'",
 			r.Leader, strings.Join(plan.undeclared, ", "))
+	case len(drafts) > 0:
+		return plan, fmt.Errorf("the log of %s was formatted or restored, and waits for 'tidewater found', which needs every core. "+
+			"Start the missing cores, or spares from 'tidewater cores replace'. If no new history is to begin, empty those data folders",
+			strings.Join(drafts, ", "))
 	case stream.FormatOf(format) < stream.Format7:
 		return plan, errors.New("this needs format 7, which 'tidewater finalize' has not put in force; start a spare with 'tidewater cores replace'")
 	case whole < majority:

@@ -103,3 +103,19 @@ func TestAMachineThatWasDeclaredLostUndoesNoCommit(t *testing.T) {
 		s.serve(1, 2)
 	})
 }
+
+// A founding needs every core, so the declaration would only revoke the one that is late.
+func TestNoDiskIsDeclaredLostWhileTheCoresWaitForAFounding(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 3))
+		s.goOn()
+		backup := s.backUp()
+		s.stop(0, 1, 2)
+		for i := range 3 {
+			s.draftFrom(backup, i)
+		}
+		s.boot(0, 1)
+		s.awaitWaiting(0, "tidewater found")
+		s.refusesLoss("waits for 'tidewater found'", "core-3")
+	})
+}
