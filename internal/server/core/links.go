@@ -149,7 +149,9 @@ func (p *peer) sendPayload(s paxos.Send, head, payload []byte) {
 // connFor returns the connection for a payload, or nil if none is open. Batches are dealt
 // by their number. Near cores then get a batch on the same one, which makes it least likely
 // that losses hold it up on the way to all. A checkpoint's pieces must stay in order.
-func (p *peer) connFor(s paxos.Send) (*socket, *transport.Conn) {
+//
+// A batch passes over a connection with a long queue, if it can. A late core's vote would else wait there behind a large block.
+func (p *peer) connFor(s paxos.Send) (via *socket, conn *transport.Conn) {
 	var number uint64
 	switch m := s.Message.(type) {
 	case paxos.Batch:
@@ -161,13 +163,18 @@ func (p *peer) connFor(s paxos.Send) (*socket, *transport.Conn) {
 	if s.Again {
 		number += 1 + rand.Uint64N(width-1)
 	}
+	_, isBatch := s.Message.(paxos.Batch)
 	for i := range width {
-		via := p.payload[(number+i)%width]
-		if conn := via.conn.Load(); conn != nil {
-			return via, conn
+		next := p.payload[(number+i)%width]
+		open := next.conn.Load()
+		if open != nil && (!isBatch || open.Queued() < feedQueueBytes) {
+			return next, open
+		}
+		if conn == nil {
+			via, conn = next, open
 		}
 	}
-	return nil, nil
+	return via, conn
 }
 
 // backlog returns the most that waits on one payload connection, and whether any is open.

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // trickle is a network on which no large write ends, though the test can have bytes acknowledged.
@@ -42,7 +43,7 @@ func (c trickleConn) Outflow() transport.Outflow {
 	return transport.Outflow{Acknowledged: c.network.acknowledged.Load()}
 }
 
-func TestASlowConnectionIsKeptAndItsBatchIsNotSentAgainUntilItIsStuck(t *testing.T) {
+func (n *trickle) connect(t *testing.T) *transport.Conn {
 	cluster := identitytest.New(t, 3)
 	far, err := node.New(node.Config{Credentials: cluster.Core(1), Listen: "127.0.0.1:0"})
 	if err != nil {
@@ -51,13 +52,31 @@ func TestASlowConnectionIsKeptAndItsBatchIsNotSentAgainUntilItIsStuck(t *testing
 	t.Cleanup(far.Close)
 	far.Handle(node.Payload, func(conn *transport.Conn) { _, _ = conn.Receive(nil) })
 	far.Serve()
-	network := &trickle{life: t.Context()}
-	conn, err := node.Dial(t.Context(), cluster.Core(0), network, far.Address(), node.Payload)
+	conn, err := node.Dial(t.Context(), cluster.Core(0), n, far.Address(), node.Payload)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(conn.Close)
+	return conn
+}
 
+func TestABatchDoesNotQueueBehindALargeBlock(t *testing.T) {
+	network, p := &trickle{life: t.Context()}, newPeer(nil, 1, []int{2}, nil)
+	first, second := network.connect(t), network.connect(t)
+	p.payload[0].conn.Store(first)
+	p.payload[1].conn.Store(second)
+	batch := paxos.Send{Message: paxos.Batch{}}
+	for number, want := range []*transport.Conn{second, first} {
+		p.sendPayload(paxos.Send{Message: paxos.Block{Block: stream.Block{Header: stream.Header{Number: uint64(number)}}}}, nil, make([]byte, 1<<20))
+		if _, conn := p.connFor(batch); conn != want {
+			t.Errorf("with %d of 2 connections full, a batch takes the wrong one", number+1)
+		}
+	}
+}
+
+func TestASlowConnectionIsKeptAndItsBatchIsNotSentAgainUntilItIsStuck(t *testing.T) {
+	network := &trickle{life: t.Context()}
+	conn := network.connect(t)
 	p, payload := newPeer(nil, 1, []int{leastWidth}, nil), make([]byte, 1<<20)
 	p.payload[0].conn.Store(conn)
 	send := func(seq uint64, again bool) (copies int) {
