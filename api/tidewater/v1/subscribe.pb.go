@@ -644,6 +644,9 @@ type Subscriber struct {
 	Worker string `protobuf:"bytes,6,opt,name=worker,proto3" json:"worker,omitempty"`
 	// Tells apart processes: a random number that each draws at its start.
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
+	// How long ago the process drew its instance. Without it, a node that has restarted takes the process of a worker
+	// that calls last for the later one.
+	AgeMs uint64 `protobuf:"varint,7,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
 	// Set by a guest until its own node has answered it. While it reads here, Await and a retention then wait for it here.
@@ -703,6 +706,13 @@ func (x *Subscriber) GetWorker() string {
 func (x *Subscriber) GetInstance() uint64 {
 	if x != nil {
 		return x.Instance
+	}
+	return 0
+}
+
+func (x *Subscriber) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
 	}
 	return 0
 }
@@ -1567,12 +1577,13 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xbd\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xd4\x01\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06worker\x18\x06 \x01(\tR\x06worker\x12\x1a\n" +
-	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x14\n" +
+	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x15\n" +
+	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\x12\x14\n" +
 	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x14\n" +
 	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x18\n" +
 	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +

@@ -23,6 +23,21 @@ func (g Generation) Expected() bool { return g%2 == 1 }
 // Retired reports whether it was once expected, and is no longer.
 func (g Generation) Retired() bool { return g > 0 && !g.Expected() }
 
+// Excused reports whether an operator has retired this very name. Every other retired generation says that. The
+// rest are for names that went with their depot, which excuses nobody once that depot is back.
+func (g Generation) Excused() bool { return g > 0 && g%4 == 0 }
+
+// Retire returns the first generation from this one on that is retired. An excuse stays one.
+func (g Generation) Retire(excuse bool) Generation {
+	if g.Excused() {
+		return g
+	}
+	for !g.Retired() || g.Excused() != excuse {
+		g++
+	}
+	return g
+}
+
 // Member is what the Roster has on a receiver. Of a core it has only Heard, and only while the core is missing.
 type Member struct {
 	Generation    Generation            `json:"generation,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/operator/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -23,6 +24,7 @@ const (
 type feed struct {
 	Handler
 	subscription *Subscription
+	call         *progress.Reader
 	out          *connect.ServerStream[v1.SubscribeResponse]
 	outlet       *outlet
 	signed       *signedSender // nil unless the caller checks signatures
@@ -81,6 +83,7 @@ func (f *feed) step(ctx context.Context) error {
 		return f.sendSkips()
 	case silent:
 		stale, stalled := f.doubt(f.subscription)
+		f.call.Told(stale)
 		return f.out.Send(f.signed.withAddresses(&v1.SubscribeResponse{Stale: stale, Stalled: stalled}))
 	case err != nil:
 		_ = f.sendSkips() // the call ends anyway

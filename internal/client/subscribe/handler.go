@@ -74,10 +74,11 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 		return err
 	}
 	defer subscription.Close()
-	if _, err := h.track(ctx, subscription, req.Msg.GetSubscriber()); err != nil {
+	call, err := h.track(ctx, subscription, req.Msg.GetSubscriber())
+	if err != nil {
 		return err
 	}
-	f := feed{Handler: h, subscription: subscription, out: out, outlet: outletOf(ctx)}
+	f := feed{Handler: h, call: call, subscription: subscription, out: out, outlet: outletOf(ctx)}
 	defer f.clearSkips()
 	f.page.limit = responseCommands
 	if req.Msg.GetSignedBlocks() {
@@ -229,6 +230,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 	}
 	if ctx.Err() == nil {
 		call.Answered()
+		call.Told(res.GetStale())
 	}
 	if len(subscription.keys) > 0 {
 		res.NextIndex = next

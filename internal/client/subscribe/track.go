@@ -40,6 +40,7 @@ func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) (*
 	if err != nil {
 		return nil, err
 	}
+	reader.Select(s.keys)
 	s.tracker = reader
 	return reader, nil
 }
@@ -72,11 +73,15 @@ func (s *Subscription) progressAt(index uint64) progress.Position {
 	return progress.Position{Index: index, Epoch: s.at.Epoch}
 }
 
+// maxAgeMs is a century, which a Duration holds with room to spare.
+const maxAgeMs = 100 * 365 * 86400 * 1000
+
 // caller returns who makes a call, under the name that it gives, if any.
 func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, error) {
 	who := progress.Subscriber{
 		Name: given.GetName(), Worker: given.GetWorker(), Instance: given.GetInstance(), Guest: given.GetGuest(),
 		Unheard: given.GetStray(), Holder: rpc.Caller(ctx).Name, ReadsFormat: given.GetReadsFormat(),
+		Age: time.Duration(min(given.GetAgeMs(), maxAgeMs)) * time.Millisecond,
 	}
 	if given != nil && (who.Name != "" || who.Worker != "" || who.Instance == 0) {
 		if err := who.Check(); err != nil {
@@ -136,6 +141,7 @@ type reporter struct {
 	untracked
 	remote *Remote
 	who    progress.Subscriber
+	began  time.Time
 	next   progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
@@ -160,7 +166,7 @@ type reporter struct {
 func (s *Subscription) ReportAs(who progress.Subscriber) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
-	r := &reporter{remote: cursor.Remote, who: who, moved: wake.New(), stop: stop}
+	r := &reporter{remote: cursor.Remote, who: who, began: time.Now(), moved: wake.New(), stop: stop}
 	if who.Worker != "" {
 		r.replaced, r.replace = context.WithCancel(context.Background())
 	}
@@ -221,7 +227,7 @@ func (r *reporter) heed(place int, err error) (replaced bool) {
 func (r *reporter) at(place int) *v1.Subscriber {
 	return &v1.Subscriber{
 		Name: r.who.Name, Worker: r.who.Worker, Instance: r.who.Instance, ReadsFormat: uint32(stream.Latest),
-		Guest: place > 0, Stray: place > 0 && !r.heard.Load(),
+		Guest: place > 0, Stray: place > 0 && !r.heard.Load(), AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
 	}
 }
 

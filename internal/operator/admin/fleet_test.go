@@ -300,11 +300,11 @@ func testARetirementHoldsAMomentAfterTheStop(t *testing.T) {
 	f.change(&v1.ChangeRosterRequest{Retire: []string{"depot/billing"}})
 	generation := func() facts.Generation { state, _ := f.log.facts(); return state.Roster.Of("depot/billing") }
 	eventually(t, "the depot forgets the name", func() bool { return len(depot.Status().GetProgress()) == 0 })
-	if f.await("All is well."); generation() != 2 {
+	if f.await("All is well."); generation() != 4 { // the first that is an excuse
 		t.Errorf("the name's generation is %d", generation())
 	}
 	_, _ = depot.board.Open(who, progress.Position{Index: 1})
-	eventually(t, "what runs again is expected again", func() bool { return generation() == 3 })
+	eventually(t, "what runs again is expected again", func() bool { return generation() == 5 })
 }
 
 func eventually(t testing.TB, what string, holds func() bool) {

@@ -47,11 +47,12 @@ func (d draft) under(key string) (keys []string) {
 	return slices.DeleteFunc(keys, func(other string) bool { return !strings.HasPrefix(other, key+"/") || !d.of(other).Expected() })
 }
 
-// retire also takes all that is under the key.
+// retire also takes all that is under the key. To retire a whole depot excuses it from nothing.
 func (d draft) retire(key string) {
+	excuses := strings.Contains(key, "/")
 	for _, key := range append(d.under(key), key) {
-		if !d.of(key).Retired() {
-			d.set(key, (d.of(key)|1)+1)
+		if g := d.of(key).Retire(excuses); g != d.of(key) {
+			d.set(key, g)
 		}
 	}
 }

@@ -196,7 +196,7 @@ func (t *tally) counts(name string, m facts.Member) bool {
 	switch {
 	case d.shows(onRecord) || (onRecord.Expected() && t.inZone(m)):
 		return true
-	case t.Declared || onRecord.Retired() || isAtCore(name):
+	case t.Declared || onRecord.Excused() || isAtCore(name):
 		return false
 	}
 	return (m.Generation.Expected() && t.inZone(m)) || (d != nil && len(d.processes) > 0)

@@ -74,6 +74,10 @@ func (src *source) noteWorkers(roster facts.Roster) {
 		if !retired && validEntry(receiver, worker) && len(src.unrecorded) <= facts.MaxSubscriptions {
 			declare(roster, src.unrecorded, receiver, worker)
 		}
+		g := max(facts.Generation(src.last.GetGenerations()[worker]), announced[worker])
+		if processes := src.last.GetProcesses()[worker]; processes > 1 && len(src.shared) <= facts.MaxSubscriptions {
+			src.shared[keyOf(receiver, worker)] = facts.Crew{Generation: g, Workers: min(processes, maxProcesses)}
+		}
 	}
 }
 
@@ -131,12 +135,11 @@ func doubtPlaces(m facts.Member, report *v1.Sighting) {
 func (v *View) unrecordedSharing(roster facts.Roster, enrolling generations) map[string]facts.Crew {
 	shared := map[string]facts.Crew{}
 	for src := range v.eachSource {
-		for worker, processes := range src.last.GetProcesses() {
-			key := keyOf(src.last.GetStatus().GetName(), worker)
-			g := max(facts.Generation(src.last.GetGenerations()[worker]), src.announced[worker])
-			crew := facts.Crew{Generation: g, Workers: min(processes, maxProcesses)}
-			if processes > 1 && (roster.Lacks(key, crew) || (g.Expected() && g == enrolling[key])) {
+		for key, crew := range src.shared {
+			if roster.Lacks(key, crew) || (crew.Generation.Expected() && crew.Generation == enrolling[key]) {
 				shared[key] = crew
+			} else {
+				delete(src.shared, key)
 			}
 		}
 	}

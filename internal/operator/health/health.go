@@ -109,7 +109,7 @@ func Advice(s *v1.NodeStatus) (texts []string) {
 			texts = append(texts, fmt.Sprintf("%s has applied commands that were undone by a restore, or by old copies of the "+
 				"cores' disks. Undo its effects from index %d on, or start it from an empty state.", who, p.GetUndoneFrom()))
 		case needsIDs(s)(p):
-			texts = append(texts, who+" has run as several processes at once, or with other credentials, so nobody can tell if one is missing. "+
+			texts = append(texts, who+" has run as several processes at once, or with other credentials or keys, so nobody can tell if one is missing. "+
 				"Give each worker an id of its own, and then retire the subscription with tidewater retire.")
 		case p.GetUnresponsive():
 			texts = append(texts, who+" has stopped answering: it hangs, or its machine or its link to the node is down. Check the application.")

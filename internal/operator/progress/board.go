@@ -42,6 +42,8 @@ type Subscriber struct {
 	Worker string
 	// Instance tells apart processes.
 	Instance uint64
+	// Age is how long ago the process began, or 0 if it does not say.
+	Age time.Duration
 	// Guest is set for a worker of another node, which is not missed here.
 	Guest bool
 	// Unheard is set for a guest until that node has answered it, and so can have declared it. It counts here while it reads.
@@ -59,7 +61,7 @@ func (who Subscriber) isUndeclared() bool { return who.Name != "" && who.Guest &
 
 // process returns what stays the same from call to call.
 func (who Subscriber) process() Subscriber {
-	who.Unheard = false
+	who.Unheard, who.Age = false, 0
 	return who
 }
 
@@ -172,7 +174,7 @@ func (b *Board) Open(who Subscriber, next Position) (*Reader, error) {
 	r.replays = who.Name == "" && who.Holder != "" && b.isOld(now, next.Index)
 	r.open++
 	if r.open > 1 && who.ReadsFormat == 0 { // A program in Go draws an instance for each subscription.
-		r.ambiguousUntil = now + MissedAfter
+		r.overlap(now)
 	}
 	// An instance that has reported in an earlier call will do so in this one.
 	r.reports = r.reports && who.Instance != 0
@@ -187,9 +189,9 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 		r.who.Unheard = who.Unheard
 		return r, nil
 	}
-	r := &Reader{board: b, who: who, changedAt: now}
+	r := &Reader{board: b, who: who, changedAt: now, startedAt: now - who.Age}
 	if who.isWorker() {
-		err := b.worker(now, who.Name, who.Worker).admit(r)
+		err := b.worker(now, who.Name, who.Worker).admit(now, r)
 		if err != nil {
 			return nil, err
 		}

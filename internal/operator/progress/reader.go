@@ -7,8 +7,12 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// memory is how far back a reader's waiting counts toward the cause of its lag.
-const memory = stream.Promise
+const (
+	// memory is how far back a reader's waiting counts toward the cause of its lag.
+	memory = stream.Promise
+	// looksFor is for how long after an outage a caller may be here only because its own node was cut off.
+	looksFor = 3 * MissedAfter
+)
 
 // Reader is one subscriber's entry on a board. The board's mutex guards it.
 type Reader struct {
@@ -19,6 +23,11 @@ type Reader struct {
 	// replaced ends when a later process gives the worker's id. It is nil without an id.
 	replaced context.Context
 	replace  context.CancelFunc
+	// startedAt is when its process began, if that has told its age.
+	startedAt time.Duration
+	// keys are those that its last call asked for, if hasKeys.
+	keys    stream.Prefixes
+	hasKeys bool
 	// open counts its calls in progress, and heardAt is when it last showed life.
 	open    int
 	heardAt time.Duration
@@ -26,10 +35,12 @@ type Reader struct {
 	reports, unresponsive bool
 	// answered says that its call ends with a page, after which it will call again. left says that it has ended otherwise.
 	answered, left bool
-	// ambiguousUntil is some time after it began a call beside another.
-	ambiguousUntil time.Duration
-	// works says that it has taken commands here, and noted that its worker knows that.
+	// ambiguousUntil is some time after it began a call beside another, which it has kept doing since ambiguousFrom.
+	ambiguousFrom, ambiguousUntil time.Duration
+	// works says that it has been served here, and noted that its worker knows that.
 	works, noted bool
+	// looksUntil is some time after it was told that the node is cut off.
+	looksUntil time.Duration
 	// replays says that it has no name, is in another process, began with old commands and has yet to
 	// catch up, as a tail from the start. Its lag is of its own choosing, and is not the node's.
 	replays bool
@@ -67,9 +78,37 @@ func (r *Reader) Handed(block *stream.Signed) {
 		r.sent.add(now, r.handed)
 		r.date(block.Header)
 	}
-	if block != nil && block.Count > 0 && !r.works {
+	if block != nil && block.Count > 0 {
+		r.serve(now)
+	}
+}
+
+// Told says that the subscriber is told of all that the node has, and whether the node may lack something.
+func (r *Reader) Told(stale bool) {
+	now := r.board.lock()
+	defer r.board.mu.Unlock()
+	if stale {
+		r.looksUntil = now + looksFor
+	}
+	if now >= r.looksUntil {
+		r.serve(now)
+	}
+}
+
+func (r *Reader) serve(now time.Duration) {
+	if !r.works {
 		r.works = true
 		r.worker.hear(now, r)
+	}
+}
+
+// Select says which keys the call that Open began asks for.
+func (r *Reader) Select(keys stream.Prefixes) {
+	r.board.lock()
+	defer r.board.mu.Unlock()
+	r.keys, r.hasKeys = keys, true
+	if r.worker != nil && r.noted {
+		r.worker.compareKeys(r)
 	}
 }
 
@@ -121,11 +160,12 @@ func (r *Reader) Close() {
 	b := r.board
 	now := b.lock()
 	defer b.mu.Unlock()
-	// A node ends a call with a page, or when it gives up a silent machine. Any other end shows that the caller was there.
-	silence := now - r.heardAt
-	byNode := r.answered || (silence >= givenUpAfter && silence <= 2*givenUpAfter)
-	if r.worker != nil && !r.isInside() && !byNode {
+	// A page may go to a caller that has ended. Any other call lasts while its caller may be there: a dead machine looks like a frozen one.
+	if r.worker != nil && !r.isInside() && !r.answered {
 		r.worker.noteEnd(now, r)
+	}
+	if r.worker != nil && r.isTwo(now) {
+		r.worker.share()
 	}
 	r.open--
 	r.left = r.left || (r.open == 0 && !r.answered)
@@ -177,6 +217,26 @@ func (r *Reader) showsLife(now time.Duration) bool {
 // isAmbiguous reports whether its words may be those of two processes that give one instance, or none.
 func (r *Reader) isAmbiguous(now time.Duration) bool {
 	return now < r.ambiguousUntil || (r.who.Instance == 0 && r.open > 1)
+}
+
+// overlap notes the start of a call beside another.
+func (r *Reader) overlap(now time.Duration) {
+	if now >= r.ambiguousUntil {
+		r.ambiguousFrom = now
+	}
+	r.ambiguousUntil = now + MissedAfter
+}
+
+// isTwo reports whether the end of a call shows that an ambiguity is more than one process that tried again.
+// Either pages have long overlapped, or a call without an instance has run for a while beside another.
+func (r *Reader) isTwo(now time.Duration) bool {
+	switch {
+	case r.open < 2 || !r.isAmbiguous(now):
+		return false
+	case r.answered:
+		return now-r.ambiguousFrom > MissedAfter
+	}
+	return r.who.Instance == 0 && now-(r.ambiguousUntil-MissedAfter) > MissedAfter
 }
 
 // isInside reports whether it reads in the node's own process.

@@ -1,11 +1,11 @@
 package progress
 
 // A worker is a node, a subscription's name and an id, which may be empty. It has one process at a time, and
-// belongs to the credentials that used it first. Nothing else tells workers apart: no connection, key or count.
+// belongs to the credentials that used it first. Nothing else tells workers apart.
 //
 // A later process under an id ends the earlier. One without an id is never ended, since its program may be older
-// than ids. So if two such processes are seen to work at once, or one with other credentials is, the worker is
-// shared: nobody can tell any longer who is missing, and it has no place until an operator retires it.
+// than ids. So if two such processes are seen to work at once or on unrelated keys, or one with other credentials is, the
+// worker is shared: nobody can tell any longer who is missing, and it has no place until an operator retires it.
 
 import (
 	"context"
@@ -50,6 +50,8 @@ type worker struct {
 	// newest is the last of them that began to work, at newestAt.
 	newest   *Reader
 	newestAt time.Duration
+	// keyed is the last of them that has said which keys it works on.
+	keyed *Reader
 	// replaced has the instances that a later one has ended, the oldest first.
 	replaced []uint64
 }
@@ -99,8 +101,8 @@ func (w *worker) ownProcesses(yield func(*Reader) bool) {
 }
 
 // admit takes a process that it does not have.
-func (w *worker) admit(r *Reader) error {
-	if slices.Contains(w.replaced, r.who.Instance) {
+func (w *worker) admit(now time.Duration, r *Reader) error {
+	if slices.Contains(w.replaced, r.who.Instance) || w.hasLater(now, r) {
 		return ErrReplaced
 	}
 	if len(w.processes) >= maxProcesses {
@@ -113,6 +115,21 @@ func (w *worker) admit(r *Reader) error {
 	}
 	w.processes[r], r.worker = struct{}{}, w
 	return nil
+}
+
+// hasLater reports whether a process runs under the id that began after another. The order in which
+// they come does not tell, if the node has restarted, or the earlier has been at a standby.
+func (w *worker) hasLater(now time.Duration, than *Reader) bool {
+	if w.id == "" || than.who.Age == 0 {
+		return false
+	}
+	for r := range w.processes {
+		sameHolder := identity.FoldName(r.who.Holder) == identity.FoldName(than.who.Holder)
+		if sameHolder && r.who.Age > 0 && r.runs(now) && r.startedAt-than.startedAt >= lastWordTakes {
+			return true
+		}
+	}
+	return false
 }
 
 // endEarlier ends the process that has some credentials. Nobody can end one that has others.
@@ -153,11 +170,32 @@ func (w *worker) hear(now time.Duration, r *Reader) {
 	}
 	if !r.noted {
 		r.noted, w.newest, w.newestAt = true, r, now
+		w.compareKeys(r)
 		w.board.claimed.Raise() // The roster may lack the holder until a report has a position.
 	}
 }
 
-// noteEnd takes the end of a call that its caller has ended.
+// compareKeys takes those of a process that works. A worker without an id may gain keys, or lose some.
+// What does both at once is likelier to be another worker, whose predecessor must not be forgotten.
+func (w *worker) compareKeys(r *Reader) {
+	if w.id != "" || !r.hasKeys {
+		return
+	}
+	if was := w.keyed; was != nil && was != r && !covers(was.keys, r.keys) && !covers(r.keys, was.keys) {
+		w.share()
+	}
+	w.keyed = r
+}
+
+// covers reports whether some prefixes select every key that others do.
+func covers(some, others stream.Prefixes) bool {
+	if len(others) == 0 {
+		return some.Select(nil)
+	}
+	return !slices.ContainsFunc(others, func(prefix string) bool { return !some.Select([]byte(prefix)) })
+}
+
+// noteEnd takes the end of a call that has got no page.
 func (w *worker) noteEnd(now time.Duration, r *Reader) {
 	if r.noted && w.showsSharing(now, r) {
 		w.share()
@@ -200,7 +238,7 @@ func (w *worker) retire(now time.Duration) {
 		w.board.listed--
 		w.board.changed.Raise()
 	}
-	w.Roll, w.listed, w.newest = Roll{}, false, nil
+	w.Roll, w.listed, w.newest, w.keyed = Roll{}, false, nil, nil
 	for r := range w.processes {
 		r.noted = false
 	}

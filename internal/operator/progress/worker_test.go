@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // A model has one position for each id: that of its latest process.
@@ -88,8 +90,8 @@ func TestOnlyProcessesThatWorkAtOnceShareAWorker(t *testing.T) {
 	}
 }
 
-func TestAStuckProcessThatEndsBesideAnotherIsMissedButADeadMachineIsNot(t *testing.T) {
-	for silence, shared := range map[time.Duration]bool{8 * time.Second: true, 30 * time.Second: false, time.Hour: true} {
+func TestAStuckProcessThatEndsBesideAnotherIsMissed(t *testing.T) {
+	for silence, shared := range map[time.Duration]bool{time.Millisecond: false, 8 * time.Second: true, 30 * time.Second: true, time.Hour: true} {
 		run(t, func(r *rig) {
 			first := r.open(Subscriber{Name: "app", Holder: "ada", Instance: 1}, Position{Index: 1})
 			take(first, 1)
@@ -111,6 +113,74 @@ func TestAPageThatGoesToAnEndedProcessSharesNothing(t *testing.T) {
 		time.Sleep(2 * time.Second) // A proxy keeps the call open.
 		first.Answered()
 		first.Close()
+		if roll := r.Rolls()["app"]; roll.Shared() {
+			t.Errorf("the roll is %+v", roll)
+		}
+	})
+}
+
+func TestACallerCountsOnAQuietStreamUnlessAnOutageHasBroughtIt(t *testing.T) {
+	for _, c := range []struct {
+		outage bool
+		stays  time.Duration
+		shared bool
+	}{{false, 2 * time.Second, true}, {true, 10 * time.Second, false}, {true, 20 * time.Second, true}} {
+		run(t, func(r *rig) {
+			first := Subscriber{Name: "app", Holder: "ada", Instance: 1}
+			take(r.open(first, Position{Index: 1}), 1)
+			second := r.open(Subscriber{Name: "app", Holder: "ada", Instance: 2}, Position{Index: 2})
+			second.Told(c.outage)
+			time.Sleep(c.stays)
+			second.Told(false)
+			time.Sleep(time.Second)
+			r.report(first, Position{Index: 2})
+			if r.Rolls()["app"].Shared() != c.shared {
+				t.Errorf("%+v: the roll is %+v", c, r.Rolls()["app"])
+			}
+		})
+	}
+}
+
+func TestAWorkerWithoutAnIDMayGainKeysOrLoseSomeButNotBoth(t *testing.T) {
+	for _, c := range []struct {
+		id            string
+		first, second stream.Prefixes
+		shared        bool
+	}{
+		{"", stream.Prefixes{"west/"}, stream.Prefixes{"west/"}, false},
+		{"", stream.Prefixes{"west/"}, stream.Prefixes{"w", "east/"}, false},
+		{"", stream.Prefixes{"west/"}, nil, false},
+		{"", nil, stream.Prefixes{"west/"}, false},
+		{"", stream.Prefixes{"west/"}, stream.Prefixes{"east/"}, true},
+		{"", stream.Prefixes{"all/", "west/"}, stream.Prefixes{"all/", "east/"}, true},
+		{"w", stream.Prefixes{"west/"}, stream.Prefixes{"east/"}, false},
+	} {
+		run(t, func(r *rig) {
+			for i, keys := range []stream.Prefixes{c.first, c.second} {
+				call := r.open(Subscriber{Name: "app", Worker: c.id, Holder: "ada", Instance: uint64(i + 1)}, Position{Index: 1})
+				call.Select(keys)
+				take(call, 1)
+				call.Close()
+				time.Sleep(time.Minute)
+			}
+			if s := r.Standing("app", 1); (s.GetProcesses() > 1) != c.shared {
+				t.Errorf("%+v: the standing is %v", c, s)
+			}
+		})
+	}
+}
+
+func TestAProcessThatTriesAgainBesideItsDeadCallSharesNothing(t *testing.T) {
+	run(t, func(r *rig) {
+		who := Subscriber{Name: "app", Holder: "ada", Instance: 1}
+		dead := r.open(who, Position{Index: 1})
+		take(dead, 1)
+		for range 10 {
+			call := r.open(who, Position{Index: 2})
+			time.Sleep(3 * time.Second)
+			call.Close()
+		}
+		dead.Close()
 		if roll := r.Rolls()["app"]; roll.Shared() {
 			t.Errorf("the roll is %+v", roll)
 		}

@@ -100,25 +100,58 @@ func TestAwaitTellsALoneWorkerFromTwoThatLookAlike(t *testing.T) {
 				c.submit(client, 1, 10)
 				patient := tidewater.Arrival{Index: 2, Name: "dispatch", Timeout: 15 * time.Second}
 				c.wantAwait(client, patient, "[{depot shared")
+				second.stop()
+				time.Sleep(2 * enrolment)
+				c.wantAwait(client, patient, "[{depot shared 2}]")
 			})
 		})
 	}
 }
 
+func TestAwaitMissesAWorkerThatHasOnlyWaitedBesideAnother(t *testing.T) {
+	for name, streams := range map[string]bool{"Read": false, "Subscribe": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			client, depot := c.dial(), c.startDepot("depot", "")
+			time.Sleep(enrolment)
+			first := c.startWorker(depot, manner{instance: 1, streams: streams})
+			c.startWorker(depot, manner{instance: 2, streams: streams})
+			time.Sleep(2 * enrolment)
+			first.stop()
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(1, ""), "[{depot shared")
+		})
+	}
+}
+
 func TestAwaitMissesAFirstWorkerWhoseReceiverRestartsAtOnce(t *testing.T) {
+	loseANewWorkerWithItsReceiver(t, 1, "[{depot unattended 0}]")
+}
+
+func TestAwaitMissesASecondWorkerWhoseReceiverRestartsAtOnce(t *testing.T) {
+	loseANewWorkerWithItsReceiver(t, 2, "[{depot shared 1}]")
+}
+
+func loseANewWorkerWithItsReceiver(t *testing.T, workers int, want string) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client, depot := c.dial(), c.startDepot("depot", "")
 		time.Sleep(enrolment)
 		c.startDispatcher(c.startDepot("steady", "").Reader) // The roster rests after this change.
 		time.Sleep(200 * time.Millisecond)
-		c.startDispatcher(depot.Reader)
+		for range workers {
+			c.startDispatcher(depot.Reader)
+		}
 		time.Sleep(10 * time.Millisecond)
 		c.must(depot.Close())
-		c.startDepot("depot", "")
+		depot = c.startDepot("depot", "")
+		for range workers - 1 {
+			c.startDispatcher(depot.Reader)
+		}
 		time.Sleep(10 * time.Millisecond)
 		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(1, ""), "[{depot unattended 0}]")
+		c.wantAwait(client, arrival(1, ""), want)
+		c.wantAwait(client, arrival(1, ""), want)
 	})
 }
 

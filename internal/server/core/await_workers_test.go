@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/core/coretest"
 )
 
 // readAs makes one call in JSON, on a connection of its own.
@@ -55,6 +56,86 @@ func TestAwaitCountsADepotThatHasNeverRunTheNameUntilItIsExcused(t *testing.T) {
 		c.startDispatcher(relay.Reader).stuckAt.Store(2)
 		c.submit(client, 1, 10)
 		c.wantAwait(client, everywhere(2), "[{relay behind 1}]")
+	})
+}
+
+func TestADepotThatOpensAgainIsExcusedFromNothing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client := c.dial()
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		c.submit(client, 1, 10)
+		for range 3 { // each in later generations
+			depot := c.startDepot("depot", "")
+			worker := c.startDispatcher(depot.Reader)
+			time.Sleep(enrolment)
+			worker.stop()
+			c.must(depot.Close())
+			time.Sleep(enrolment)
+			c.retire("depot")
+			c.wantAwait(client, everywhere(1), "yes at 1")
+			c.expect("depot")
+			c.wantAwait(client, everywhere(1), "[{depot silent 0}]")
+			c.retire("depot/dispatch")
+			c.wantAwait(client, everywhere(1), "yes at 1")
+		}
+	})
+}
+
+func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfOtherKeys(t *testing.T) {
+	for _, where := range []string{"inside", "remote"} {
+		virtual.Run(t, where, func(t *testing.T) {
+			c := newCluster(t, 1)
+			client, depot := c.dial(), c.startDepot("depot", "")
+			from := map[string]tidewater.Reader{"inside": depot.Reader, "remote": c.readerAs("ada", depot)}[where]
+			west := c.startDispatcher(from.Keys("west/"))
+			time.Sleep(enrolment)
+			west.stop()
+			east := c.startDispatcher(from.Keys("east/"))
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(1, ""), "[{depot shared 1}]")
+
+			c.retire("depot/dispatch") // The operator says that its keys have changed.
+			time.Sleep(enrolment)
+			east.stop()
+			c.startDispatcher(from.Keys("east/"))
+			c.wantAwait(client, arrival(1, ""), "yes at 1")
+		})
+	}
+}
+
+func TestAnEarlierProcessEndsNoLaterOneAfterTheirDepotRestarts(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var line virtual.Gate
+		c := newCluster(t, 1)
+		depot := c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
+		credentials, ended := c.authority.File(identity.Client, "ada"), make(chan string, 2)
+		run := func(which string, network transport.Network) {
+			config := tidewater.SubscriberConfig{Credentials: credentials, Addresses: []string{depot.Addr()}}
+			subscriber, err := tidewater.NewSubscriber(config, coretest.SubscriberOn(network))
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer func() { _ = subscriber.Close() }()
+			for _, err := range subscriber.Named("dispatch").Worker("w").Subscribe(c.ctx, tidewater.From(1)) {
+				if errors.Is(err, tidewater.ErrReplaced) {
+					ended <- which
+				}
+			}
+		}
+		go run("earlier", cutNetwork{c.net, true, &line})
+		time.Sleep(time.Minute)
+		line.Shut()
+		c.must(depot.Close())
+		c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
+		go run("later", c.net)
+		time.Sleep(time.Minute)
+		line.Open()
+		time.Sleep(time.Minute)
+		if len(ended) != 1 || <-ended != "earlier" {
+			t.Errorf("the earlier process is not the one that has ended")
+		}
 	})
 }
 
