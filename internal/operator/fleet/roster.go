@@ -132,10 +132,7 @@ func (v *View) record(ctx context.Context) {
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
-			err := v.enrol(ctx, names, missing) // Await takes it that a receiver which came has its zone on record.
-			if err == nil {
-				err = v.recordShared(ctx, shared)
-			}
+			err := v.recordWorkers(ctx, names, missing, shared) // Await takes it that a receiver which came has its zone on record.
 			if err == nil {
 				err = v.vouch(ctx, complete)
 			}

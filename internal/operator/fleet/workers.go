@@ -146,6 +146,26 @@ func (v *View) unrecordedSharing(roster facts.Roster, enrolling generations) map
 	return shared
 }
 
+// recordWorkers enrols names and details. The holder of a shared worker comes last, since with that a yes may be given.
+func (v *View) recordWorkers(ctx context.Context, names generations, about details, shared map[string]facts.Crew) error {
+	first, last := details{}, details{}
+	for key, detail := range about {
+		if _, isShared := shared[key]; isShared {
+			last[key] = detail
+		} else {
+			first[key] = detail
+		}
+	}
+	err := v.enrol(ctx, names, first)
+	if err == nil {
+		err = v.recordShared(ctx, shared)
+	}
+	if err == nil {
+		err = v.enrol(ctx, nil, last)
+	}
+	return err
+}
+
 // recordShared must follow the enrolment of the workers that the same reports showed.
 func (v *View) recordShared(ctx context.Context, shared map[string]facts.Crew) error {
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(shared)), sharedPerMotion) {

@@ -119,22 +119,25 @@ func TestAnEarlierProcessEndsNoLaterOneAfterTheirDepotRestarts(t *testing.T) {
 			}
 			defer func() { _ = subscriber.Close() }()
 			for _, err := range subscriber.Named("dispatch").Worker("w").Subscribe(c.ctx, tidewater.From(1)) {
-				if errors.Is(err, tidewater.ErrReplaced) {
-					ended <- which
+				if err != nil {
+					ended <- fmt.Sprint(which, ": ", err)
 				}
 			}
 		}
 		go run("earlier", cutNetwork{c.net, true, &line})
-		time.Sleep(time.Minute)
+		time.Sleep(4 * enrolment)
 		line.Shut()
 		c.must(depot.Close())
 		c.startDepotWith("depot", tidewater.ReceiverConfig{}, c.net)
 		go run("later", c.net)
-		time.Sleep(time.Minute)
+		time.Sleep(enrolment)
 		line.Open()
-		time.Sleep(time.Minute)
-		if len(ended) != 1 || <-ended != "earlier" {
-			t.Errorf("the earlier process is not the one that has ended")
+		time.Sleep(4 * enrolment)
+		if len(ended) != 1 {
+			t.Fatalf("%d processes have ended", len(ended))
+		}
+		if got := <-ended; got != fmt.Sprint("earlier: ", tidewater.ErrReplaced) {
+			t.Errorf("the one that has ended is the %s", got)
 		}
 	})
 }
