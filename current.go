@@ -87,7 +87,8 @@ var ErrNotExpected = current.ErrNotExpected
 // it has. A depot counts also while it is down, and if it has never run the subscription, unless an operator has excused it.
 //
 // Await fails with a [*StragglersError], with [ErrNotExpected], with an [*EpochError] if the command
-// was undone, with an [*UnknownHistoryError] if the cluster does not recall its epoch, or with the error of ctx. It needs a majority of the cores.
+// may be undone, with an [*UnknownHistoryError] if the cluster does not recall its epoch, or with the error of ctx. It needs a majority of the cores.
+// One of the last commands before a crash may have come back under a new epoch, so look in the stream before you submit it again.
 func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 	return c.current.Await(ctx, a)
 }

@@ -189,7 +189,8 @@ func (r Reader) SubscribeBatches(ctx context.Context, from Position) iter.Seq2[[
 func (r Reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		var leaseTime time.Time
-		var leaseEpoch, next uint64
+		var leaseEpoch uint64
+		var next Position
 		keepsLeases := subscribe.KeepsLeases(ctx)
 		for update, err := range r.updates(ctx, from, false) {
 			switch {
@@ -199,10 +200,11 @@ func (r Reader) SubscribeUpdates(ctx context.Context, from Position) iter.Seq2[U
 			case len(update.Commands) == 0:
 				update.LeaseTime = leaseTime
 			default:
-				undone := r.noteUndo(Position{}, &EpochError{Was: leaseEpoch, Epoch: update.Next.Epoch, FirstIndex: next})
+				undone := r.noteUndo(Position{}, history.NewEpochError(leaseEpoch, update.Next.Epoch, history.Position(next)))
 				update, err = Update{}, fmt.Errorf("lease time was taken back: %w", undone)
 			}
-			if next = update.Next.Index; !yield(update, err) || err != nil {
+			next = update.Next
+			if !yield(update, err) || err != nil {
 				return
 			}
 		}

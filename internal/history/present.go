@@ -15,10 +15,7 @@ type Present struct {
 // Present returns that of the history, if it ends before the index next and has a format in force.
 func (l Lineage) Present(next uint64, format stream.Format) Present {
 	p := Present{LastEpoch: l.Epoch.NumberBefore(l.Branch, next), NextEpoch: l.Number()}
-	p.Index, p.Epoch = next, l.PresentEpoch(next)
-	if format >= stream.Format7 {
-		p.Proof = l.proofAt(next)
-	}
+	p.Position = Position{Index: next, Epoch: l.PresentEpoch(next), Proof: l.ProofAt(next, format)}
 	return p
 }
 

@@ -40,6 +40,14 @@ func (l Lineage) ProofText(block stream.Proof) string {
 	return Proof{block, l}.Text()
 }
 
+// ProofAt returns the proof of a position that came with no command. It is empty until format 7 is in force.
+func (l Lineage) ProofAt(index uint64, inForce stream.Format) string {
+	if inForce < stream.Format7 {
+		return ""
+	}
+	return l.proofAt(index)
+}
+
 // proofAt returns the text of a proof that has only the forks, for the position at an index.
 func (l Lineage) proofAt(index uint64) string {
 	if index <= 1 {

@@ -52,7 +52,11 @@ func LocateIn(ctx context.Context, source Source, since time.Time, end Position)
 	if err != nil {
 		return Position{}, err
 	}
-	return lineage.Position(index), nil
+	at := lineage.Position(index)
+	if at.Epoch != 0 { // A proof needs its epoch.
+		at.Proof = lineage.ProofAt(index, tip.Format)
+	}
+	return at, nil
 }
 
 func bisect(since time.Time, end uint64, probe func(index uint64) (stream.Signed, error)) (uint64, error) {

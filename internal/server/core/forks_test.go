@@ -5,6 +5,7 @@ package core_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -89,6 +90,30 @@ func TestAReaderOfBlackoutsAfterTheBackupUndoesOnlyWhatThatLacks(t *testing.T) {
 			_, err = read(tidewater.Position{Index: at.Index, Epoch: at.Epoch})
 			if !errors.As(err, new(*tidewater.UnknownHistoryError)) || errors.As(err, new(*tidewater.EpochError)) {
 				t.Errorf("%s: without a proof: %v", name, err)
+			}
+		}
+	})
+}
+
+func TestAReaderFromATimeAfterABlackoutUndoesOnlyWhatTheBackupLacks(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		backup := c.backUp()
+		c.blackout()
+		before := c.advance()
+		time.Sleep(time.Second)
+		c.advance()
+		reader := c.subscriber(c.addresses[0]).Reader
+		last, err := c.first(reader, before)
+		c.must(err)
+		at, err := reader.Locate(c.ctx, last.Time)
+		c.must(err)
+		c.restoreAndGoOn(backup)
+		for name, read := range c.waysToRead() {
+			_, err := read(at)
+			if undo, told := errors.AsType[*tidewater.EpochError](err); !told || undo.FirstIndex != 2 {
+				t.Errorf("%s: a reader from %+v got %v", name, at, err)
 			}
 		}
 	})

@@ -1,0 +1,121 @@
+package core_test
+
+// Positions whose commands the cluster still has, although a restore or a crash has come between.
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/restore"
+	"tidewater.example/tidewater/internal/storage/restore/restoretest"
+	"tidewater.example/tidewater/internal/storage/store"
+)
+
+// amidBlock returns a command that has another after it in its block.
+func (c *cluster) amidBlock() (before tidewater.Command) {
+	c.submit(c.dial(), 100, 1)
+	for command, err := range c.subscriber(c.addresses[0]).Subscribe(c.ctx, tidewater.Position{}) {
+		if c.must(err); command.Proof == before.Proof {
+			break
+		}
+		before = command
+	}
+	return before
+}
+
+func TestASnapshotIsTakenWhereARestoreHasCutItsBlock(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		last := c.amidBlock()
+		c.backUp()
+		c.stop(0)
+		c.disks[0].Replace(dataDir, nil)
+		id := store.Identity{Cluster: c.authority.Cluster(), Cores: 1}
+		_, err := restoretest.Run(restore.Restore{
+			Cluster: id.Cluster, FS: c.disks[0], Dir: dataDir, ID: id, Consent: restore.Refuse, Until: restore.Until{Index: last.Index},
+		}, "/backup")
+		c.must(err)
+		c.founding = true
+		c.start(0)
+		c.awaitReady(0)
+
+		published, err := c.dial().PublishSnapshot(c.ctx, last.Next(), strings.NewReader("state"))
+		c.must(err)
+		_, err = c.dial().Submit(c.ctx, []byte("new"))
+		c.must(err)
+		c.wantLeap(c.addresses[0], tidewater.Position{}, published.Next())
+
+		cutOff := tidewater.Position{Index: last.Index + 2, Epoch: last.Epoch, Proof: last.Proof}
+		_, err = c.dial().PublishSnapshot(c.ctx, cutOff, strings.NewReader("undone"))
+		if undo, told := errors.AsType[*tidewater.EpochError](err); !told || undo.FirstIndex != last.Index+1 {
+			t.Errorf("a snapshot of the command after the cut gave %v", err)
+		}
+	})
+}
+
+func TestAnUndoOfLeaseTimeKeepsTheProofForASecondRestore(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		early := c.backUp()
+		c.blackout()
+		at := c.advance()
+		late := c.backUp()
+		time.Sleep(time.Minute)
+
+		var undo *tidewater.EpochError
+		restored := false
+		for _, err := range c.subscriber(c.addresses[0]).SubscribeUpdates(c.ctx, at) {
+			if !errors.As(err, &undo) {
+				c.must(err)
+			}
+			if !restored {
+				c.restoreAndGoOn(late)
+				restored = true
+			}
+		}
+		if undo.FirstIndex != at.Index {
+			t.Fatalf("the reader at %+v got %v", at, undo)
+		}
+		c.restoreAndGoOn(early)
+		for name, read := range c.waysToRead() {
+			_, err := read(tidewater.Position{Index: undo.FirstIndex, Epoch: undo.KeptEpoch(), Proof: undo.KeptProof()})
+			if second, told := errors.AsType[*tidewater.EpochError](err); !told || second.FirstIndex != 2 {
+				t.Errorf("%s: got %v", name, err)
+			}
+		}
+	})
+}
+
+func TestNoCommandThatComesBackUnderANewEpochIsCalledUndone(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.advance()
+		stored, _ := c.rename()
+		c.submitApart(c.dial(), 1)
+		reader := c.subscriber(c.addresses[0]).Reader
+		_, err := c.first(reader, stored)
+		c.must(err) // so the cluster has the very same commands
+
+		_, readErr := c.first(reader, tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
+		_, awaitErr := c.dial().Await(c.ctx, tidewater.Arrival{Index: stored.Index - 1, Epoch: stored.Epoch, Name: "dispatch"})
+		var needless error
+		for call, err := range map[string]error{"a reader without a proof": readErr, "await": awaitErr} {
+			undo, told := errors.AsType[*tidewater.EpochError](err)
+			switch {
+			case told && undo.FirstIndex == stored.Index-1:
+				needless = errors.Join(needless, fmt.Errorf("%s: %w", call, err))
+			case err == nil, errors.Is(err, tidewater.ErrNotExpected), errors.As(err, new(*tidewater.UnknownHistoryError)):
+			default:
+				t.Errorf("%s: %v", call, err)
+			}
+		}
+		knownbug.Always(t, "The last commands before a crash that costs disks can be called undone", needless)
+	})
+}
