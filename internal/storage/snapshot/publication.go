@@ -83,7 +83,7 @@ func Place(log *store.Log, next subscribe.Position) (none facts.Snapshot, _ erro
 	}
 	current, logged := log.Epoch(), proofAt(log, index)
 	placed := facts.Snapshot{Branch: branch, Proof: cmp.Or(logged, given.Proof)}
-	if given.Trail != 0 && given.Proof == logged {
+	if given.Trail != 0 && given.Trail == logged.Trail { // The counts differ if a restore has ended amid the block.
 		return placed, nil
 	}
 	// The newest block recalls the latest forks, and the snapshot's own block the earlier ones.
