@@ -60,7 +60,8 @@ func Open(config Config) (*Archive, error) {
 
 // Query selects the commands that meet all its fields. The zero Query selects all that the archive has.
 type Query struct {
-	// From is the first position. One of another history fails with a [*tidewater.EpochError].
+	// From is the first position. One of another history fails with a [*tidewater.EpochError],
+	// or with a [*tidewater.UnknownHistoryError] if the archive cannot tell.
 	From tidewater.Position
 	// Since is the first Time, and Until the one after the last.
 	Since, Until time.Time

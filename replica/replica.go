@@ -269,8 +269,8 @@ func (r *Replica[V]) Read(ctx context.Context, read func(Progress)) error {
 func (r *Replica[V]) Done() <-chan struct{} { return r.life.Done() }
 
 // Err is nil while the replica runs. Then it is [ErrClosed], or what ended
-// the subscription, or the error of a Store. After a [*tidewater.EpochError], start anew from an
-// empty state, with a new Client.
+// the subscription, or the error of a Store. After a [*tidewater.EpochError] or a [*tidewater.UnknownHistoryError],
+// start anew from an empty state, with a new Client.
 func (r *Replica[V]) Err() error { return context.Cause(r.life) }
 
 // Close ends the replica. The state is then the caller's again. It closes neither
