@@ -23,7 +23,7 @@ But it only rules out "go on", so the answers were weighed again:
 | --- | --- |
 | "Cannot tell" | The cores cannot tell such a crash from a rollback. So every reader without a proof would rebuild after each of those, where it now undoes a few commands |
 | A read index with the trail of its last block | The cores may know the index before they have cut that block. It would not help `await` or a bare position |
-| `await` takes a proof | An acknowledgment has none, since it does not wait for the block |
+| `await` takes a proof | An acknowledgment has none to give it |
 
 So it is a known issue, with a marked test. To undo and read again is always right. To submit again on `await`'s word is not, and its
 documentation now says so.
