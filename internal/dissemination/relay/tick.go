@@ -40,6 +40,7 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 func (r *Relay) takeTick(now time.Duration, t stream.Tick) {
 	r.tick = t
 	r.hear(now)
+	r.trust.noteStamp(now, t.Stamp)
 	r.remindAskers(now)
 	r.reach(now, t.Last, t.NextIndex, t.Branch)
 	r.machine.ReceiveTick(now, gossip.Tick{Stamp: t.Stamp, Number: t.Last, NextIndex: t.NextIndex, Data: t})

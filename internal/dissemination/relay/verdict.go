@@ -20,6 +20,20 @@ type trust struct {
 	sureAt time.Duration
 	// starting says that there has been no silence since the first.
 	starting bool
+	// lead is how far the ticks' stamps were ahead of the node's own timer, before the last silence.
+	lead time.Duration
+}
+
+// noteStamp follows hear, for a tick.
+func (t *trust) noteStamp(now time.Duration, stamp uint64) {
+	if t.starting || now >= t.sureAt {
+		t.lead = time.Duration(stamp) - now
+	}
+}
+
+// isRecent reports whether a stamp has moved on by as much time as has passed. That of a tick which has waited out a silence has not.
+func (t *trust) isRecent(now time.Duration, stamp uint64) bool {
+	return now+t.lead-time.Duration(stamp) <= stream.Promise
 }
 
 // hear notes word from the cores. The caller holds the mutex.
@@ -56,8 +70,9 @@ func (r *Relay) withholds(at subscribe.Position, err error) bool {
 	}
 	now := r.lock()
 	defer r.unlock()
-	undo := history.Refuses(err) // Every restore ends a silence, and its readers must hear at once.
-	return r.outOfTouch(now) || r.source == nil && !r.trust.heard || now < r.trust.sureAt && (r.trust.starting || !undo)
+	// Every restore ends a silence, and its readers must hear at once.
+	urgent := history.Refuses(err) && !r.trust.starting && r.trust.isRecent(now, r.tick.Stamp)
+	return r.outOfTouch(now) || r.source == nil && !r.trust.heard || now < r.trust.sureAt && !urgent
 }
 
 // evidence returns the tick that bears a verdict out, if any does.

@@ -67,6 +67,34 @@ func TestANodeThatHearsTheCoresAgainTellsOfAnUndoAtOnce(t *testing.T) {
 	})
 }
 
+func TestAReceiverThatWakesToAnOldTickTellsNobodyToUndo(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		f.commit(10, 5)
+		f.Restore(5)
+		line := &stickyNetwork{Network: f.Network}
+		r := f.receiverWith(tidewater.ReceiverConfig{Seeds: f.Addresses}, nil, coretest.ReceiverOn(slowDials{f.Network, line}))
+		time.Sleep(3 * stream.Promise)
+		line.stuck.Shut()
+		time.Sleep(3 * stream.Promise / 4) // One more tick is sent.
+		f.SetLive(false)                   // Another restore may now bring the reader's commands back.
+		time.Sleep(stream.Promise)
+		time.AfterFunc(stream.Promise/10, line.stuck.Open)
+
+		undone := tidewater.Position{Index: 40, Epoch: 1}
+		for _, live := range []bool{false, true} {
+			f.SetLive(live)
+			ctx, cancel := context.WithTimeout(f.ctx, 5*stream.Promise)
+			for _, err := range r.Subscribe(ctx, undone) {
+				if _, told := errors.AsType[*tidewater.EpochError](err); told != live {
+					t.Errorf("in touch: %v, and the reader gets %v", live, err)
+				}
+			}
+			cancel()
+		}
+	})
+}
+
 func TestAReceiverThatHasJustStartedTakesNoOldTickForAVerdict(t *testing.T) {
 	for _, beside := range []string{"a receiver", "a core"} {
 		for name, from := range map[string]tidewater.Position{"trimmed": {Index: 1}, "undone": {Index: 40, Epoch: 1}} {
