@@ -1,6 +1,6 @@
 # An old tick tells nobody to undo
 
-**Found by** the independent test of [4560](4560-three-places-dropped-a-positions-evidence.md), by a model. One answer in some 165,000 named
+**Found by** the independent test of [4560](4560-three-places-dropped-a-positions-evidence.md), by a model. One answer in some 150,000 named
 too late an index to undo from. It came from a receiver that had just been woken from a pause, which had lasted through a restore.
 
 **Cause.** After a silence a receiver withholds word of a trim or a loss for 3 s, since what ends the silence may be old. An undo was
