@@ -77,7 +77,7 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 	}
 	writer := archive.Writer{
 		Store: store, Source: cores,
-		Registry: &remote.Registry{Cluster: cores, Location: store.String(), Name: orZero(c.Register), Replace: c.Replace},
+		Registry: &remote.Registry{Cluster: cores, Location: store.String(), Name: orZero(c.Register), Replace: c.Replace, Open: s3.OrFolder},
 		Retain:   time.Duration(orZero(c.Retain)), AcceptGap: c.acceptGap, Repair: c.Repair, Patience: c.Timeout,
 		Shorten: c.Shorten, Progress: showProgress("archived"), Logger: stderrLogger(),
 	}

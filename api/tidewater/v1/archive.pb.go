@@ -1060,9 +1060,11 @@ type ConfirmArchiveRequest struct {
 	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Question *ArchiveQuestion       `protobuf:"bytes,2,opt,name=question,proto3" json:"question,omitempty"`
 	// The store has the commands of this epoch and branch before next_index.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Branch        uint64 `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
-	NextIndex     uint64 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	Epoch     uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Branch    uint64 `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	NextIndex uint64 `protobuf:"varint,5,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// In format 6, the caller has just started, or was away. Any other archives are then asked again.
+	Arrives       bool `protobuf:"varint,6,opt,name=arrives,proto3" json:"arrives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1132,13 @@ func (x *ConfirmArchiveRequest) GetNextIndex() uint64 {
 		return x.NextIndex
 	}
 	return 0
+}
+
+func (x *ConfirmArchiveRequest) GetArrives() bool {
+	if x != nil {
+		return x.Arrives
+	}
+	return false
 }
 
 type ConfirmArchiveResponse struct {
@@ -1498,14 +1507,15 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
 	"\freads_format\x18\x05 \x01(\rR\vreadsFormat\"\x17\n" +
-	"\x15ReportArchiveResponse\"\xbe\x01\n" +
+	"\x15ReportArchiveResponse\"\xc9\x01\n" +
 	"\x15ConfirmArchiveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
 	"\bquestion\x18\x02 \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06branch\x18\x04 \x01(\x04R\x06branch\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x05 \x01(\x04R\tnextIndexJ\x04\b\x06\x10\aR\aarrives\"\x18\n" +
+	"next_index\x18\x05 \x01(\x04R\tnextIndex\x12\x18\n" +
+	"\aarrives\x18\x06 \x01(\bR\aarrives\"\x18\n" +
 	"\x16ConfirmArchiveResponse\"\x13\n" +
 	"\x11CancelTrimRequest\"7\n" +
 	"\x12CancelTrimResponse\x12!\n" +

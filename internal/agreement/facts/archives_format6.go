@@ -5,7 +5,6 @@ package facts
 
 import (
 	"math"
-	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -72,6 +71,7 @@ func (s *State) adoptInquiry(block stream.Header) {
 		s.Wishes.Trim = Wish{Before: trim.Before, Reach: trim.Reach(), Restores: block.Restores}
 	}
 	s.Inquiry = Inquiry{}
+	s.KeepsVersion++ // An Expire that is under way may be that trim's.
 	for name, a := range s.Archives {
 		a.Look = Look{}
 		s.Archives[name] = a
@@ -126,10 +126,8 @@ func (s *State) endOldLooks(now stream.Time) {
 	}
 }
 
-// HaveAnswered reports whether each archive was looked at after the Inquire in a block.
-func (a Archives) HaveAnswered(askedIn uint64) bool {
-	return !slices.ContainsFunc(a.Names(), func(name string) bool { return a[name].Look.AskedIn < askedIn })
-}
+// Withdrawal returns the motion that ends every look, and voids every Expire that is on record or under way.
+func (s State) Withdrawal() Motion { return Retain{Version: s.KeepsVersion, Keeps: s.Keeps} }
 
 // checkLooks refuses a trim, unless each archive was found to have its commands after a block.
 func (s State) checkLooks(before, askedIn uint64) Verdict {
@@ -170,7 +168,7 @@ type ConfirmArchive struct {
 	Look Look   `json:"look"`
 	// Branch is that whose commands were looked for.
 	Branch uint64 `json:"branch,omitempty"`
-	// Arrives says that a writer of v0.5.0 has just started, or was away.
+	// Arrives says that its writer has just started, or was away.
 	Arrives bool `json:"arrives,omitempty"`
 }
 

@@ -126,10 +126,10 @@ func (CancelTrim) apply(s *State, _ stream.Header) Verdict {
 	return Verdict{}
 }
 
-// Cancellation returns the motion that calls off a waiting trim, in the format in force.
-func (s State) Cancellation() Motion {
+// Cancellation returns the motions that call off a waiting trim, in the format in force.
+func (s State) Cancellation() []Motion {
 	if !s.recordsWishes() {
-		return Inquire{}
+		return []Motion{s.Withdrawal(), Inquire{}}
 	}
-	return CancelTrim{}
+	return []Motion{CancelTrim{}}
 }

@@ -368,55 +368,43 @@ func TestTheHoldDoesNotLapseWhileAnArchiveIsReplaced(t *testing.T) {
 	})
 }
 
-// registerSeveral registers archives as v0.5.0 would, and has each copy all commands.
-func (c *cluster) registerSeveral(names ...string) map[string]*archivetest.Store {
-	stores := map[string]*archivetest.Store{}
-	for _, name := range names {
-		id := strings.Repeat(strings.ToUpper(name), 26)
-		stores[name] = new(archivetest.Store)
-		stores[name].SetObjects(map[string][]byte{"archive": []byte("tidewater archive " + id + "\n")})
-		c.must(c.cores[0].Decide(c.ctx, facts.RegisterArchive{Name: name, ID: id, Location: "/" + name}))
-		c.must(c.archiveAt(name, false, stores[name]))
-	}
-	return stores
-}
-
-func TestSeveralArchivesFromBeforeTheUpgradeEachLetTheCoresDelete(t *testing.T) {
+func TestATrimGoesByNoAnswerToAnEarlierWish(t *testing.T) {
 	for name, wish := range map[string]func(*cluster){
-		"retention": (*cluster).outliveRetention,
-		"trim":      func(c *cluster) { c.wishToTrim(6, true) },
+		"a trim that is called off": func(c *cluster) {
+			c.wishToTrim(4, true)
+			_, err := c.remoteAs(identity.Operator).CancelTrim(c.ctx)
+			c.must(err)
+		},
+		"the retention's": func(c *cluster) { c.must(c.cores[0].Decide(c.ctx, facts.Expire{Before: 4})) },
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			c := newCoreIn(t, stream.Format6)
-			c.submitApart(c.dial(), 6)
-			stores := c.registerSeveral("a", "b", "c")
+			objects, earlier := c.archiveSix()
 			wish(c)
-			for _, name := range []string{"a", "b", "a", "c"} { // The writers never run at one time.
-				time.Sleep(facts.LookLife)
-				c.must(c.wrongExpiry())
-				c.must(c.archiveAt(name, false, stores[name]))
-			}
-			c.awaitOldest(0, 6)
+			c.archiveOnce(objects)
+			objects.SetObjects(earlier)
+			c.wishToTrim(6, true)
+			c.must(c.wrongExpiry())
 		})
 	}
 }
 
-func TestOneOfSeveralArchivesMovesAndFinalizeWaitsForTheOthersRelease(t *testing.T) {
+func TestNoTrimIsMadeOnceItIsSaidToBeCalledOff(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c := newCoreIn(t, stream.Format6)
-		c.submitApart(c.dial(), 2)
-		stores := c.registerSeveral("a", "b", "c", "d", "e", "f", "g", "h")
-		c.must(c.archiveAt("a", false, copyOf(stores["a"])))
-		if err := c.archiveAt("a", false, stores["a"]); err == nil || !strings.Contains(err.Error(), "has moved on") {
-			t.Errorf("the writer that was left behind: %v", err)
-		}
-		delete(stores, "a")
-		for name := range stores {
-			if c.cores[0].Decide(c.ctx, facts.Finalize{Format: stream.Format7}) == nil {
-				t.Fatal("format 7 is in force beside several archives")
+		c, objects := newClusterIn(t, 3, stream.Format6), new(archivetest.Store)
+		c.submitApart(c.dial(), 22)
+		c.archiveOnce(objects)
+		operator := c.remoteAs(identity.Operator)
+		for before := uint64(2); before < 22; before++ {
+			c.wishToTrim(before, true)
+			c.archiveOnce(objects)
+			time.Sleep(time.Duration(before-2) * stream.Promise / 160) // This sweeps one round of the cores' chores.
+			calledOff, err := operator.CancelTrim(c.ctx)
+			c.must(err)
+			time.Sleep(5 * time.Second)
+			if made := c.cores[0].Status().GetOldestIndex() >= before; made == (calledOff > 0) {
+				t.Fatalf("the trim before %d: called off before %d, and made: %v", before, calledOff, made)
 			}
-			c.must(c.remoteAs(identity.Operator).Release(c.ctx, name))
 		}
-		c.must(c.cores[0].Decide(c.ctx, facts.Finalize{Format: stream.Format7}))
 	})
 }

@@ -6,6 +6,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
 )
@@ -15,6 +16,8 @@ type Finding struct {
 	ID string
 	// Epoch and Branch are the log's.
 	Epoch, Branch, NextIndex uint64
+	// Arrives is as in facts.ConfirmArchive.
+	Arrives bool
 }
 
 // Reach returns the first of a source's indexes that a store lacks, but looks no further than lastIndex. It fails unless
@@ -30,14 +33,23 @@ func (w *Writer) answer(ctx context.Context) error {
 		return nil
 	}
 	standing, err := w.Registry.Standing(ctx, w.id)
-	if err != nil || standing.Question == (facts.Question{}) {
-		return err
+	if err == nil && standing.Question != (facts.Question{}) {
+		err = w.answerQuestion(ctx, standing.Question)
 	}
-	found, err := w.find(ctx, standing.Question.LastIndex)
+	if err == nil {
+		w.answeredAt = time.Now()
+	}
+	return err
+}
+
+func (w *Writer) answerQuestion(ctx context.Context, q facts.Question) error {
+	wasAway := time.Since(w.answeredAt) > 2*noteEvery
+	found, err := w.find(ctx, q.LastIndex)
 	if err != nil {
 		return err
 	}
-	return w.Registry.Confirm(ctx, standing.Question, found)
+	found.Arrives = wasAway
+	return w.Registry.Confirm(ctx, q, found)
 }
 
 func (w *Writer) find(ctx context.Context, lastIndex uint64) (Finding, error) {

@@ -1,12 +1,16 @@
 package archive_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
+
+const firstEpoch = `^0+1-\d+`
 
 // newRestoredBed has an archive of two epochs, the later of which has reached a format.
 func newRestoredBed(t *testing.T, format stream.Format) *bed {
@@ -18,7 +22,6 @@ func newRestoredBed(t *testing.T, format stream.Format) *bed {
 }
 
 func TestVerifyNoticesThatACopyLacksAllOfAnEpoch(t *testing.T) {
-	const firstEpoch = `^0+1-\d+`
 	b := newRestoredBed(t, stream.Format7)
 	whole := b.store.Objects()
 	b.store.SetObjects(cutCopies(whole, firstEpoch)[" "+firstEpoch])
@@ -28,6 +31,16 @@ func TestVerifyNoticesThatACopyLacksAllOfAnEpoch(t *testing.T) {
 	}
 	b.finishCopy(whole)
 	b.hasAllFrom(1)
+}
+
+func TestVerifyNoticesBeforeFinalizeThatACopyLacksAllOfAnEpoch(t *testing.T) {
+	b := newRestoredBed(t, stream.Format6)
+	b.store.SetObjects(cutCopies(b.store.Objects(), firstEpoch)[" "+firstEpoch])
+	var failure error
+	if b.writeUnregistered() == nil && b.verify().Err() == nil && b.history().Oldest.NextIndex > 1 {
+		failure = fmt.Errorf("the writer and verify pass an archive that now begins at %d", b.history().Oldest.NextIndex)
+	}
+	knownbug.Always(t, "Until `finalize`, `verify` passes a copy of an archive that lacks all of its first epochs", failure)
 }
 
 func TestVerifyMissesNoEpochThatTheRetentionHasRemoved(t *testing.T) {

@@ -57,6 +57,8 @@ type Writer struct {
 	id string
 	// unmarked has the names of the marks of its place, until those are stored.
 	unmarked []string
+	// answeredAt is when it last owed the cores no answer.
+	answeredAt time.Time
 	claim
 }
 
@@ -73,6 +75,8 @@ type Registry interface {
 	Standing(ctx context.Context, id string) (Standing, error)
 	// Confirm answers a question with what the writer has found in its store since. The cores then delete that.
 	Confirm(ctx context.Context, q facts.Question, found Finding) error
+	// ConfirmOthers answers for the other archives of a cluster in format 6, and reports whether any had a question.
+	ConfirmOthers(ctx context.Context, id string) (asked bool, _ error)
 	// NoteCopies says that an archive has some of a Head's replaced snapshots.
 	NoteCopies(ctx context.Context, id string, copied []stream.Snapshot) error
 }
@@ -192,7 +196,7 @@ func (s *session) once(ctx context.Context) error {
 	}
 	problem = errors.Join(s.survey(ctx), s.storeCheckpoint(ctx, s.head.Last.Number), problem)
 	if err = s.noteProgress(ctx, textOf(problem)); err == nil {
-		err = s.answer(ctx)
+		err = s.answerForAll(ctx)
 	}
 	if err != nil || problem != nil {
 		return s.makeRoom(ctx, cmp.Or(problem, err))

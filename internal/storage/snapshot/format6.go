@@ -6,10 +6,8 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // inquire puts a trim on record, as facts.State.InquiredTrim reads it. It returns the index before which that deletes.
@@ -26,67 +24,47 @@ func (k *Keeper) inquire(ctx context.Context, motion facts.Trim) (before uint64,
 	if state.WaitingTrim(k.Log.Last()) >= before {
 		return before, nil
 	}
-	if state.Inquiry.Expiring >= before { // A lower Expire would not be recorded. This withdraws the higher one.
-		decide(facts.Retain{Version: state.KeepsVersion, Keeps: state.Keeps})
+	if state.Inquiry.Expiring > state.DeletedBefore() { // It would hide a lower Expire, and lend its looks to a higher one.
+		decide(state.Withdrawal())
+		state = k.state()
 	}
 	decide(facts.Inquire{Before: before})
-	state = k.state()
 	decide(facts.Expire{Version: state.KeepsVersion, Generation: state.Cores.Generation, Before: before, Reach: motion.Reach()})
 	return before, err
 }
 
-// tendInquiry acts on the writers' answers. Every core does, since the leader may be of v0.5.0.
+// tendInquiry acts on the writers' answers to a trim. Every core does, since the leader may be of v0.5.0.
 func (k *Keeper) tendInquiry(ctx context.Context) {
 	state := k.state()
-	if len(state.Archives) == 0 || state.FormatInForce() != stream.Format6 || k.Away() != "" {
+	trim, waits := state.InquiredTrim()
+	if !waits || len(state.Archives) == 0 || k.Away() != "" {
 		return
 	}
-	if trim, waits := state.InquiredTrim(); waits {
+	if trim.AskedIn > k.Log.Charter().Opener.Number {
 		k.finishTrim(ctx, state, trim)
+		return
 	}
-	for _, renewal := range renewals(state, k.Log.Last()) {
-		_ = k.decide(ctx, renewal) // The next round tries again.
+	for _, motion := range state.Cancellation() {
+		if k.decide(ctx, motion) != nil {
+			return
+		}
 	}
+	k.Logger.Warn("the restore has called off a trim that waited for the archive's writer", "before", trim.Before)
 }
 
-// finishTrim makes a trim whose last answer has just come, or calls it off.
+// finishTrim deletes what the writers have just found, as far as the snapshots allow. It does so by an Expire, since a
+// Trim would be granted on looks of any age, and also if it is ordered after its cancellation.
 func (k *Keeper) finishTrim(ctx context.Context, state facts.State, trim facts.Trim) {
-	var answeredAt stream.Time
-	for _, a := range state.Archives {
-		answeredAt = max(answeredAt, a.Look.Time)
+	expire := facts.Expire{Version: state.KeepsVersion, Generation: state.Cores.Generation, Before: trim.Before, Reach: trim.Reach()}
+	if !expire.Advances(state, k.Log.Last()) {
+		return
 	}
-	var obstacle error
-	switch {
-	case trim.AskedIn <= k.Log.Charter().Opener.Number:
-		obstacle = errors.New("the cluster has been restored")
-	case !state.Archives.HaveAnswered(trim.AskedIn):
-	case answeredAt.Add(facts.LookLife) < k.Log.Last().Time:
-		obstacle = errors.New("the writer's answer has grown old")
-	default:
-		if err := k.decideTrim(ctx, trim); isRefusal(err, facts.Needed) {
-			obstacle = err
-		}
+	floor, _ := Floor(k.finder(ctx))(state.Current(), expire.Reach)
+	expire.Before = min(expire.Before, floor)
+	if !expire.Advances(state, k.Log.Last()) || k.decide(ctx, expire) != nil {
+		return // The next round tries again.
 	}
-	if obstacle != nil && k.decide(ctx, state.Cancellation()) == nil {
-		k.Logger.Warn("called off a trim that has waited for the archive's writer", "before", trim.Before, "cause", obstacle)
+	if deleted := k.state().DeletedBefore(); deleted > state.DeletedBefore() {
+		_ = k.decide(ctx, facts.Trim{Before: deleted}) // It deletes no more, but has the logs search for damage.
 	}
-}
-
-// renewals keeps the answers of some archives' writers alive until the last has answered too. Otherwise writers that
-// never run at one time would stop the retention. So the last answer, and only that, is sure to be fresh at a deletion.
-func renewals(state facts.State, last stream.Header) (motions []facts.Motion) {
-	var awaited bool
-	for _, name := range state.Archives.Names() {
-		switch a := state.Archives[name]; {
-		case a.Look.Expiring <= state.DeletedBefore():
-			awaited = true
-		case a.Look.Time.Add(facts.LookLife/2) < last.Time:
-			look := facts.Look{Expiring: a.Look.Expiring, NextIndex: a.Look.Expiring + 1}
-			motions = append(motions, facts.ConfirmArchive{ID: a.ID, Look: look, Branch: last.Branch.Number})
-		}
-	}
-	if !awaited {
-		return nil
-	}
-	return motions
 }

@@ -87,7 +87,7 @@ type ArchiveServiceClient interface {
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
 	// ConfirmArchive answers an archive's question, and the cores delete what has waited for that.
-	// Only the archive's writer may call it, just after it has read its store.
+	// Only a writer may call it, just after it has read the archive's store.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
 	// CancelTrim calls off a trim that waits for the archive's writer.
 	CancelTrim(context.Context, *connect.Request[v1.CancelTrimRequest]) (*connect.Response[v1.CancelTrimResponse], error)
@@ -271,7 +271,7 @@ type ArchiveServiceHandler interface {
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
 	// ConfirmArchive answers an archive's question, and the cores delete what has waited for that.
-	// Only the archive's writer may call it, just after it has read its store.
+	// Only a writer may call it, just after it has read the archive's store.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
 	// CancelTrim calls off a trim that waits for the archive's writer.
 	CancelTrim(context.Context, *connect.Request[v1.CancelTrimRequest]) (*connect.Response[v1.CancelTrimResponse], error)

@@ -25,6 +25,8 @@ type Registry struct {
 	Name string
 	// Replace lets it take that name from any other archive.
 	Replace bool
+	// Open, unless nil, leads ConfirmOthers to the store at a location.
+	Open func(location string) (archive.Store, error)
 
 	// epoch and branch are those of the last report.
 	epoch, branch uint64
@@ -157,15 +159,18 @@ func (r *Registry) register(ctx context.Context, id string) error {
 func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
 	registered, err := r.Cluster.Archives(ctx)
 	own, _ := r.find(id, registered)
-	q := own.GetQuestion()
-	question := facts.Question{LastIndex: q.GetLastIndex(), AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex()}
-	return archive.Standing{Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: question}, err
+	return archive.Standing{Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own)}, err
+}
+
+func questionFor(a *v1.Archive) facts.Question {
+	q := a.GetQuestion()
+	return facts.Question{LastIndex: q.GetLastIndex(), AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex()}
 }
 
 // Confirm implements archive.Registry. The core may first have to ask the other cores, and the fleet.
 func (r *Registry) Confirm(ctx context.Context, q facts.Question, found archive.Finding) error {
 	request := &v1.ConfirmArchiveRequest{
-		Id: found.ID, Epoch: found.Epoch, Branch: found.Branch, NextIndex: found.NextIndex,
+		Id: found.ID, Epoch: found.Epoch, Branch: found.Branch, NextIndex: found.NextIndex, Arrives: found.Arrives,
 		Question: &v1.ArchiveQuestion{LastIndex: q.LastIndex, AskedInBlock: q.AskedIn, ExpiringBeforeIndex: q.Expiring},
 	}
 	_, err := call(ctx, r.Cluster, 2*patience, request, service.ConfirmArchive)

@@ -85,7 +85,7 @@ func (s *Service) ConfirmArchive(ctx context.Context, r *connect.Request[v1.Conf
 		err = s.core.Clear(ctx, facts.Clear{ID: found.GetId(), Branch: found.GetBranch(), NextIndex: found.GetNextIndex()})
 	default:
 		look := facts.Look{AskedIn: q.GetAskedInBlock(), Expiring: q.GetExpiringBeforeIndex(), NextIndex: found.GetNextIndex()}
-		err = s.core.Decide(ctx, facts.ConfirmArchive{ID: found.GetId(), Look: look, Branch: found.GetBranch()})
+		err = s.core.Decide(ctx, facts.ConfirmArchive{ID: found.GetId(), Look: look, Branch: found.GetBranch(), Arrives: found.GetArrives()})
 	}
 	return respond(&v1.ConfirmArchiveResponse{}, err)
 }
@@ -95,8 +95,8 @@ func (s *Service) CancelTrim(ctx context.Context, _ *connect.Request[v1.CancelTr
 ) (*connect.Response[v1.CancelTrimResponse], error) {
 	state, err := s.state(ctx, true)
 	before := state.WaitingTrim(s.core.Log.Last())
-	if err == nil && before > 0 {
-		err = s.decide(ctx, state.Cancellation())
+	if err == nil {
+		err = s.callOffTrim(ctx, state)
 	}
 	if err == nil {
 		state, err = s.state(ctx, false)
@@ -105,6 +105,18 @@ func (s *Service) CancelTrim(ctx context.Context, _ *connect.Request[v1.CancelTr
 		before = 0
 	}
 	return respond(&v1.CancelTrimResponse{BeforeIndex: before}, err)
+}
+
+func (s *Service) callOffTrim(ctx context.Context, state facts.State) error {
+	if state.WaitingTrim(s.core.Log.Last()) == 0 {
+		return nil
+	}
+	for _, motion := range state.Cancellation() {
+		if err := s.decide(ctx, motion); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // NoteCopies implements ArchiveService.
@@ -121,6 +133,9 @@ func (s *Service) ReleaseArchive(ctx context.Context, r *connect.Request[v1.Rele
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	state, err := s.state(ctx, true)
+	if _, registered := state.Archives[name]; registered && err == nil {
+		err = s.callOffTrim(ctx, state) // In format 6 the release would not stop a motion that is under way.
+	}
 	if err == nil {
 		err = s.decide(ctx, facts.ReleaseArchive{Name: name, Since: state.Archives[name].Since})
 	}

@@ -78,6 +78,10 @@ func (s *Service) measure(state facts.State) *watched {
 				"all that it lacks until their disks are full; check 'tidewater archive --follow' and %s, "+
 				"or run 'tidewater archives release %[1]s'", name, a.Location))
 		}
+		if len(state.Archives) > 1 && shown.GetQuestion().GetExpiringBeforeIndex() > 0 && a.Look.Time.Add(behindAfter) < last.Time {
+			w.notes = append(w.notes, fmt.Sprintf("a deletion waits for word of the archive %s, together with the others; "+
+				"run all writers but one with --follow, or run one where it can read every archive", name))
+		}
 		if a.Problem != "" {
 			w.warnings = append(w.warnings, fmt.Sprintf("the writer of the archive %s says: %s", name, a.Problem))
 		}
