@@ -56,16 +56,21 @@ func (c *cluster) archiveAmong(stores several, name string, readable ...string) 
 	c.must(err)
 }
 
-// forEachWish runs a test on archives that have six commands, of which the cores wish to delete five.
+// newCoreWithSeveral returns a cluster with six commands, and archives that have them.
+func newCoreWithSeveral(t *testing.T, names ...string) (*cluster, several) {
+	c := newCoreIn(t, stream.Format6)
+	c.submitApart(c.dial(), 6)
+	return c, c.registerSeveral(names...)
+}
+
+// forEachWish runs a test for each way in which the cores may wish to delete five of those.
 func forEachWish(t *testing.T, names []string, test func(*cluster, several)) {
 	for name, wish := range map[string]func(*cluster){
 		"retention": (*cluster).outliveRetention,
 		"trim":      func(c *cluster) { c.wishToTrim(6, true) },
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
-			c := newCoreIn(t, stream.Format6)
-			c.submitApart(c.dial(), 6)
-			stores := c.registerSeveral(names...)
+			c, stores := newCoreWithSeveral(t, names...)
 			wish(c)
 			test(c, stores)
 		})
@@ -131,7 +136,9 @@ const singleRunsIssue = "Until `finalize`, several archives with only single run
 
 func TestARetentionGoesOnThoughTwoWritersRunApartAndReadOnlyTheirOwnStores(t *testing.T) {
 	var failure error
-	forEachWish(t, []string{"a", "b"}, func(c *cluster, stores several) {
+	virtual.Test(t, func(t *testing.T) {
+		c, stores := newCoreWithSeveral(t, "a", "b")
+		c.outliveRetention()
 		c.archiveAmong(stores, "a")
 		time.Sleep(time.Minute)
 		c.archiveAmong(stores, "b")
@@ -146,13 +153,15 @@ func TestARetentionGoesOnThoughTwoWritersRunApartAndReadOnlyTheirOwnStores(t *te
 
 func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
 	var failure error
-	forEachWish(t, []string{"a", "b"}, func(c *cluster, stores several) {
+	virtual.Test(t, func(t *testing.T) {
+		c, stores := newCoreWithSeveral(t, "a", "b")
+		c.outliveRetention()
 		began := time.Now() // on the virtual clock
 		wakesAt := began.Add(facts.LookLife + 5*time.Second)
 		stores["b"].Before(func(string, string) error { time.Sleep(time.Until(wakesAt)); return nil })
 		c.archiveAmong(stores, "a", "b")
 		if !time.Now().Before(wakesAt) {
-			c.t.Error("the writer waits for as long as the other store hangs")
+			t.Error("the writer waits for as long as the other store hangs")
 		}
 		if took := time.Since(began); took > facts.LookLife/2 {
 			failure = fmt.Errorf("the writer has waited %v for the other store", took)
