@@ -24,4 +24,6 @@ one time, then some store is unobserved at each deletion. So the cores renew a w
 then found the commands since the wish, and the last one just now. A store that loses them after its answer is in the same position as
 one that loses them just after the deletion, and another archive has them. Format 7 is refused until one archive is left.
 
+Entry 4600 takes the renewals back, and finishes a trim by an `Expire`.
+
 All of this is in `snapshot/format6.go`, and goes with the next release that no longer rolls from format 6.

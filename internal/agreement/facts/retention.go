@@ -97,10 +97,14 @@ func (e Expire) apply(s *State, block stream.Header) Verdict {
 
 func (e Expire) wish(s State, block stream.Header) Wish {
 	floor, _ := s.Current().Floor(e.Reach)
-	return Wish{
+	wish := Wish{
 		Before: min(e.Before, floor, block.NextIndex()), Reach: e.Reach,
 		Restores: block.Restores, Generation: e.Generation, Urgent: e.Urgent,
 	}
+	if e.Urgent && e.Reach != PastSnapshots { // That reach is a setting, whose change calls the wish off.
+		wish.Until = block.Time.Add(tightWishLife)
+	}
+	return wish
 }
 
 // Advances reports whether the motion is worth proposing after a block.
@@ -113,7 +117,8 @@ func (e Expire) Advances(s State, block stream.Header) bool {
 		return true
 	case s.recordsWishes():
 		open := s.OpenWishes(block).Expiry
-		return wish.Before > s.dueToLines(open) || wish.Urgent && !open.Urgent
+		isFading := open.lapsesBy(block.Time.Add(tightWishLife / 2))
+		return wish.Before > s.dueToLines(open) || wish.Urgent && (!open.Urgent || isFading)
 	default: // In format 5 it would delete on the word of a report.
 		return s.needsLooks(block.Format) && (wish.Before > s.expiring() || s.expirable(block.Format) > deleted)
 	}

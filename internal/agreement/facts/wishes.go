@@ -19,7 +19,15 @@ type Wish struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Urgent says that the retentions do not wait for subscriptions.
 	Urgent bool `json:"urgent,omitempty"`
+	// Until, unless 0, is when it lapses. A tight disk may get room before the writer comes, so it must keep asking.
+	Until stream.Time `json:"until,omitempty"`
 }
+
+// tightWishLife is how long the wish of a tight disk stands. Its core repeats it after half of that, which is
+// longer than an idle stream goes without a block.
+const tightWishLife = 15 * stream.Promise
+
+func (w Wish) lapsesBy(t stream.Time) bool { return w.Until != 0 && w.Until <= t }
 
 // Wishes has an operator's and the retentions'.
 type Wishes struct {
@@ -32,7 +40,9 @@ func (s State) recordsWishes() bool { return s.Format >= stream.Format7 }
 
 // OpenWishes returns those that stand at the end of a block.
 func (s State) OpenWishes(block stream.Header) (open Wishes) {
-	stands := func(w Wish) bool { return w.Restores == block.Restores && w.Before > s.DeletedBefore() }
+	stands := func(w Wish) bool {
+		return w.Restores == block.Restores && w.Before > s.DeletedBefore() && !w.lapsesBy(block.Time)
+	}
 	if stands(s.Wishes.Trim) {
 		open.Trim = s.Wishes.Trim
 	}

@@ -334,6 +334,27 @@ func TestAWishOfTheRetentionSparesAWorkerThatHasComeSince(t *testing.T) {
 	}
 }
 
+func TestAWishOfATightDiskPassesAWorkerOnlyWhileThatIsTight(t *testing.T) {
+	beforeAndAfterFinalize(t, func(_ *testing.T, c *cluster) {
+		objects, _ := c.archiveSix()
+		c.startDispatcher(c.readerAs("app", c.startDepot("depot", ""))).stuckAt.Store(3)
+		time.Sleep(enrolment)
+		c.outliveRetention()
+		c.disks[0].SetCapacity(900 << 20)
+		time.Sleep(15 * time.Second)
+		c.disks[0].SetCapacity(100 << 30)
+		time.Sleep(45 * time.Second)
+		c.archiveOnce(objects)
+		time.Sleep(5 * time.Second)
+		c.check(0, 3)
+
+		c.disks[0].SetCapacity(900 << 20)
+		time.Sleep(90 * time.Second)
+		c.archiveOnce(objects)
+		c.awaitOldest(0, 6)
+	})
+}
+
 func (c *cluster) archiveAt(name string, replace bool, objects archive.Store) error {
 	w := c.archiver(objects)
 	w.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "/" + name, Name: name, Replace: replace}
