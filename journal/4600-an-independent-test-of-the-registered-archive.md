@@ -35,6 +35,9 @@ it ends looks that are 30 s old, and it names the version of the retentions. So 
 by a `Retain` that changes only that version. A `Trim` of what is deleted follows, so that the logs search for damage. The trim thereby goes
 as far as the snapshots allow, as in format 7, where it used to be called off.
 
+That alone broke the `trim` of v0.5.0 at upgraded cores, as the rolling test showed: its own look answers only the `Inquire`. Such a look now
+licenses a `Trim` during the call that has asked for it, as in that release.
+
 ## A tight disk's wish
 
 This is the usual way out of a writer's outage: the disks fill, the operator adds space, and then mends the writer. The core that takes the answer

@@ -129,6 +129,11 @@ func (s *State) endOldLooks(now stream.Time) {
 // Withdrawal returns the motion that ends every look, and voids every Expire that is on record or under way.
 func (s State) Withdrawal() Motion { return Retain{Version: s.KeepsVersion, Keeps: s.Keeps} }
 
+// HasLooksOnlyFor reports whether the looks license a Trim, and no Expire.
+func (s State) HasLooksOnlyFor(t Trim) bool {
+	return s.checkLooks(t.Before, t.AskedIn).Refusal == "" && s.expirable(stream.Format6) <= s.DeletedBefore()
+}
+
 // checkLooks refuses a trim, unless each archive was found to have its commands after a block.
 func (s State) checkLooks(before, askedIn uint64) Verdict {
 	for _, name := range s.Archives.Names() {

@@ -68,3 +68,13 @@ func (k *Keeper) finishTrim(ctx context.Context, state facts.State, trim facts.T
 		_ = k.decide(ctx, facts.Trim{Before: deleted}) // It deletes no more, but has the logs search for damage.
 	}
 }
+
+// finishOnCallersLooks serves the command 'trim' of v0.5.0, which looks at the stores itself. No Expire goes by those
+// looks. They count only during the call that has asked for them.
+func (k *Keeper) finishOnCallersLooks(ctx context.Context, calledAfter uint64) {
+	state := k.state()
+	trim, waits := state.InquiredTrim()
+	if waits && trim.AskedIn > calledAfter && state.HasLooksOnlyFor(trim) {
+		_ = k.decideTrim(ctx, trim) // The caller goes by the facts.
+	}
+}

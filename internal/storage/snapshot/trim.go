@@ -41,14 +41,14 @@ func (k *Keeper) Trim(ctx context.Context, beforeIndex uint64, pastSnapshot bool
 	if err != nil {
 		return 0, fmt.Errorf("nothing was trimmed: this core cannot hear from a majority whether there is a snapshot; try again: %w", err)
 	}
-	motion := facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}
+	motion, calledAfter := facts.Trim{Before: beforeIndex, PastSnapshot: pastSnapshot}, k.Log.Last().Number
 	err = k.decideTrim(ctx, motion)
 	wished := min(beforeIndex, k.state().WaitingTrim(k.Log.Last()))
 	if isRefusal(err, facts.Unseen) {
 		wished, err = k.inquire(ctx, motion)
 	}
 	if err == nil {
-		err = k.awaitWriter(ctx, wished)
+		err = k.awaitWriter(ctx, wished, calledAfter)
 	}
 	if err != nil {
 		return 0, err
@@ -74,10 +74,11 @@ func isRefusal(err error, why facts.Refusal) bool {
 	return is && refused.Refusal == why
 }
 
-// awaitWriter returns nil once the commands before an index are deleted.
-func (k *Keeper) awaitWriter(ctx context.Context, before uint64) error {
+// awaitWriter returns nil once the commands before an index are deleted. The call has come after a block.
+func (k *Keeper) awaitWriter(ctx context.Context, before, calledAfter uint64) error {
 	due := k.now() + writerPatience
 	for k.state().DeletedBefore() < before && k.now() < due {
+		k.finishOnCallersLooks(ctx, calledAfter)
 		if err := k.Tasks.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
