@@ -5,7 +5,7 @@ A model that had not written entries 4050 to 4052 tested them, with real program
 | find | how it showed | outcome |
 | --- | --- | --- |
 | With two archives in format 6, the cores deleted what one store had lost 45 s before. v0.5.0 kept it | In every run, by the retention and by a trim | Fixed |
-| In format 6, `trim --cancel` said that a trim was called off, and it was made | 3 of 10 cancellations that came just after a writer's run | Fixed: 0 of 8 |
+| In format 6, `trim --cancel` said that a trim was called off, and it was made | 3 of 10 cancellations that came just after a writer's run | Fixed: 0 of 17 |
 | In format 6, a trim deleted with no writer running, on the answer to a trim that was called off. It said "nothing is trimmed yet" | In every run | Fixed |
 | In format 7, a wish from a tight disk passed a declared worker, however long that disk had had room again. Format 6 kept it | In every run, in virtual time | Fixed |
 | Until `finalize`, `verify` still passes a copy without its first epochs, but the known issue had gone | In every run | Listed again |
