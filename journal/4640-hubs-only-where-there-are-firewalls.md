@@ -23,7 +23,7 @@ The first 100 chaos seeds now print the same line as before the design. The crow
 marks and `shareALine` are as they were.
 
 **Cost.** A firm's fleet that starts all at once behaves as in v0.5.0 for about 5 s. Each node makes 27 dials for that, where the design made
-under 15. Sixteen are one round of calls that fail. The two new tests of hubs therefore bound the start at 32 dials, and what follows at 1,
+under 15. Sixteen are one round of calls that fail. The two new tests of hubs therefore bound the start at 32 dials, and what follows at 2 (one is the next call back),
 or 3 with a hub's death. A private address is passed on until its node is in doubt, which beside a hub is one round trip and a pulse.
 
 ## What failed

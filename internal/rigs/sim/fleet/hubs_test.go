@@ -40,7 +40,7 @@ func TestTwoHubsFeedHundredsAndSpareTheCores(t *testing.T) {
 	t.Parallel()
 	s := parse(t, firmRegion)
 	r := run(t, s, fleet.Options{FailFast: true})
-	if len(r.Violations) > 0 || r.Delivery.Max > 100 || r.CoreCopies > 4 || r.DialsPerNode > dialsToSettle(t)+1 {
+	if len(r.Violations) > 0 || r.Delivery.Max > 100 || r.CoreCopies > 4 || r.DialsPerNode > dialsToSettle(t)+2 { // each depot asks for one more call back
 		t.Error(r)
 	}
 }
