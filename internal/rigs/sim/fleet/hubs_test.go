@@ -81,3 +81,10 @@ func TestFirmDrawsHaveReceiversThatCannotBeDialed(t *testing.T) {
 		})
 	}
 }
+
+// Its 288 depots learn at one moment that they cannot be dialed, and look for hubs beyond a link of 2.6 Mbit/s too.
+func TestDepotsThatLookForHubsSpareAThinLink(t *testing.T) {
+	t.Parallel()
+	text, options := fleet.Firm(2)
+	expectLate(t, "Some fleets get late deliveries although they have room", parse(t, text), options, 4200)
+}
