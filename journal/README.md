@@ -387,7 +387,7 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [1440](1440-the-independent-check-of-v040.md): The independent check of v0.4.0
 - [1450](1450-a-fourth-reading-of-the-changed-tests.md): A fourth reading of the changed tests
 
-## Since v0.4.0
+## From v0.4.0 to v0.5.0
 
 - [1500](1500-a-block-used-after-its-loan.md): A resumed stream got other commands (W20)
 - [1501](1501-one-judge-of-positions.md): The archive's readers judged positions by themselves (W22)
@@ -639,3 +639,33 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [3180](3180-ci-on-a-full-disk.md): CI on a full disk
 - [3181](3181-the-python-dispatcher-stored-its-intent.md): The Python dispatcher took its intent for a receipt
 - [3182](3182-what-a-test-of-trim-and-found-left.md): What a test of the fixes to `trim` and `found` left open
+
+## Since v0.5.0
+
+- [4000](4000-older-data-reaches-format-6-first.md): Older data reaches format 6 before it serves
+- [4001](4001-no-unsigned-answer-is-believed.md): No unsigned answer is believed
+- [4002](4002-frozen-data-and-the-roll.md): Frozen data of formats 5 and 6, and the roll from v0.5.0
+- [4050](4050-only-the-writer-deletes.md): Only an archive's own writer lets the cores delete
+- [4051](4051-archives-until-finalize.md): Trims and the retention beside an archive, until format 7
+- [4052](4052-copies-and-clones-of-an-archive.md): Copies and clones of an archive
+- [4100](4100-workers-are-declared.md): Workers are declared
+- [4101](4101-the-lag-of-a-worker-that-stays-away.md): The lag of a worker that stays away
+- [4150](4150-only-found-begins-a-history.md): Only `found` begins a history
+- [4151](4151-client-ids-and-restores-follow-the-epoch.md): Client ids and `Restores` follow the epoch
+- [4200](4200-a-proof-carries-its-forks.md): A proof carries its forks, and "cannot tell" is an answer
+- [4201](4201-a-thin-line-that-held-the-cores-too.md): A restarted receiver that was not ready for 30 s
+- [4250](4250-a-free-name-goes-to-the-first-waiter.md): A free name goes to the first waiter
+- [4251](4251-forgetting-an-attempt-refuses-it.md): Forgetting an attempt refuses it
+- [4252](4252-a-lease-service-publishes-by-bytes.md): A lease service publishes by bytes too
+- [4300](4300-a-late-core-votes-past-its-gap.md): A late core votes past its gap
+- [4301](4301-why-a-busy-core-catches-up-slowly.md): Why a busy core catches up slowly
+- [4400](4400-the-end-of-a-stopped-log.md): What a stopped core's log proves about its end
+- [4401](4401-what-a-lab-report-may-claim.md): A lab report claims only what its run tried
+- [4402](4402-a-core-that-cannot-vote-is-away.md): A core that cannot vote is away, even if it talks
+- [4403](4403-a-disk-that-is-declared-lost.md): One command ends a blackout with a dead core
+- [4500](4500-a-test-of-the-leases-of-format-7.md): A test of the leases of format 7
+- [4520](4520-a-test-of-backups-and-of-the-roll.md): A test of backups and of the roll from v0.5.0
+- [4540](4540-an-independent-test-of-declared-workers.md): An independent test of declared workers
+- [4560](4560-three-places-dropped-a-positions-evidence.md): Three places dropped a position's evidence
+- [4561](4561-an-old-tick-tells-nobody-to-undo.md): An old tick tells nobody to undo
+- [4600](4600-an-independent-test-of-the-registered-archive.md): An independent test of the registered archive

@@ -16,7 +16,7 @@ import (
 	"testing"
 )
 
-const readme, details = "README.md", "docs/known-issues.md"
+const readme, details, guarantees = "README.md", "docs/known-issues.md", "docs/guarantees.md"
 
 // Always expects a failure that every run shows. If there is none, the test fails
 // until the mark and the bug's entries are removed.
@@ -41,6 +41,18 @@ func Sometimes(t testing.TB, title string, failure error) {
 	}
 	if failure != nil {
 		t.Logf("expected failure, %q: %v", title, failure)
+	}
+}
+
+// Limit expects an outcome that no design could avoid. The limits in docs/guarantees.md must name the test.
+func Limit(t testing.TB, outcome error) {
+	t.Helper()
+	test, _, _ := strings.Cut(t.Name(), "/")
+	if !strings.Contains(section(page(t, guarantees), "## Limits"), "`"+test+"`") {
+		t.Errorf("the limits in %s do not name %s", guarantees, test)
+	}
+	if outcome == nil {
+		t.Errorf("the limit no longer shows: remove this mark, and its entry in %s", guarantees)
 	}
 }
 

@@ -47,3 +47,25 @@ func TestOnlyAListedFailureIsExcused(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitMustShowAndBeListed(t *testing.T) {
+	before := repository
+	t.Cleanup(func() { repository = before })
+	const named = "- Slow (`TestALimitMustShowAndBeListed`).\n"
+	for name, c := range map[string]struct {
+		text    string
+		outcome error
+		fails   bool
+	}{
+		"it shows":           {"# T\n## Limits\n" + named, errors.New("slow"), false},
+		"it is gone":         {"# T\n## Limits\n" + named, nil, true},
+		"in another section": {"# T\n## Limits\n## Promises\n" + named, errors.New("slow"), true},
+	} {
+		repository = func() (fs.FS, error) { return fstest.MapFS{guarantees: {Data: []byte(c.text)}}, nil }
+		r := &recorder{TB: t}
+		Limit(r, c.outcome)
+		if r.failed != c.fails {
+			t.Errorf("%s: the test failed: %t, want %t", name, r.failed, c.fails)
+		}
+	}
+}

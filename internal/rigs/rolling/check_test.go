@@ -69,6 +69,6 @@ func TestANewWritersReportHidesNoStoppedOldWriterFromTheCheck(t *testing.T) {
 			}
 			return nil
 		})
-		knownbug.Always(t, "`finalize --check` can miss an old program that is stopped", failure)
+		knownbug.Limit(t, failure)
 	})
 }

@@ -97,6 +97,6 @@ func TestNoIndexIsCalledTrimmedWhileACoreKeepsIt(t *testing.T) {
 				c.must(err)
 			}
 		}
-		knownbug.Always(t, "No reader gets a leftover from before v0.4.0", errors.Join(failures...))
+		knownbug.Limit(t, errors.Join(failures...))
 	})
 }

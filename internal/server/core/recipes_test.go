@@ -133,7 +133,7 @@ func TestAReaderWithEveryCommandHasTheEpochOfAReadIndexAfterABlackout(t *testing
 		if goal.Epoch != at.Epoch {
 			err = fmt.Errorf("the reader is at %+v, and the read index is %+v", at, goal)
 		}
-		knownbug.Always(t, "After a blackout, a current read that compares only epochs waits for a command", err)
+		knownbug.Limit(t, err)
 	})
 }
 
