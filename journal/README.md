@@ -663,9 +663,11 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [4401](4401-what-a-lab-report-may-claim.md): A lab report claims only what its run tried
 - [4402](4402-a-core-that-cannot-vote-is-away.md): A core that cannot vote is away, even if it talks
 - [4403](4403-a-disk-that-is-declared-lost.md): One command ends a blackout with a dead core
+- [4404](4404-cores-that-come-back-measured.md): Cores that come back, measured beside v0.5.0
 - [4500](4500-a-test-of-the-leases-of-format-7.md): A test of the leases of format 7
 - [4520](4520-a-test-of-backups-and-of-the-roll.md): A test of backups and of the roll from v0.5.0
 - [4540](4540-an-independent-test-of-declared-workers.md): An independent test of declared workers
 - [4560](4560-three-places-dropped-a-positions-evidence.md): Three places dropped a position's evidence
 - [4561](4561-an-old-tick-tells-nobody-to-undo.md): An old tick tells nobody to undo
+- [4580](4580-a-test-of-votes-past-a-gap.md): A test of votes past a gap, and of lost disks
 - [4600](4600-an-independent-test-of-the-registered-archive.md): An independent test of the registered archive
