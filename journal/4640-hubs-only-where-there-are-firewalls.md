@@ -40,3 +40,12 @@ or 3 with a hub's death. A private address is passed on until its node is in dou
 
 - A depot that a neighbor in its own private network has called counts as reached for good, and is treated as in v0.5.0.
 - A receiver that can be dialed, and asks only nodes of v0.5.0 for the call, counts as a guest until somebody calls it.
+- Drawn firms are late about as often as before: 14 against 15 of the first 60. Draws 2 and 22 are newly late. In draw 2, 288 depots look for hubs at one moment, and
+  the cores behind a link of 2.6 Mbit/s fall 1.4 s behind. It has a marked test. `hubs.yaml` for 30 s has a p99 of 84 ms against 99, 2.0 copies from a core against 7.8, and 40 dials against 234.
+- In `bench/hub` on a busy machine, the last of 300 depots followed an empty log after 4 to 9 s, and once in 13 runs not within 10 s. For 2.5 s the hub has no guest, and so 144 links.
+  Then a few depots have their link but start late. With a hub of v0.5.0 and 120 depots they do too. The cause is not found.
+
+## What held
+
+Three real cores, two hubs and 30 depots, all new and in four mixes with v0.5.0, while one hub was paused for 4 s and each was killed. Every depot delivered the
+same 3,001 commands, within 0.22 s.
