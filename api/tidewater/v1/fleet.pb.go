@@ -594,6 +594,8 @@ type Sighting struct {
 	Generations map[string]uint64 `protobuf:"bytes,15,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Only between nodes: the workers that have run, and have no generation yet.
 	NewWorkers []string `protobuf:"bytes,19,rep,name=new_workers,json=newWorkers,proto3" json:"new_workers,omitempty"`
+	// Only between nodes: the strays that their own nodes have answered, and that the roster should retire here.
+	Released []string `protobuf:"bytes,20,rep,name=released,proto3" json:"released,omitempty"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -716,6 +718,13 @@ func (x *Sighting) GetGenerations() map[string]uint64 {
 func (x *Sighting) GetNewWorkers() []string {
 	if x != nil {
 		return x.NewWorkers
+	}
+	return nil
+}
+
+func (x *Sighting) GetReleased() []string {
+	if x != nil {
+		return x.Released
 	}
 	return nil
 }
@@ -1150,8 +1159,7 @@ type Standing struct {
 	Processes uint32 `protobuf:"varint,12,opt,name=processes,proto3" json:"processes,omitempty"`
 	// Whether calls under one instance, or none, have lately overlapped. They may be those of two processes.
 	Anonymous bool `protobuf:"varint,13,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
-	// Whether a worker runs that the receiver does not ask the cores to record: it has no room, was just retired,
-	// or is a guest that lacks the index, and that its own node has not answered.
+	// Whether a worker runs that the receiver does not ask the cores to record: it has no room, or was just retired.
 	Unlisted bool `protobuf:"varint,14,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
@@ -1350,7 +1358,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\xe9\x06\n" +
+	"\f_age_seconds\"\x85\a\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1365,7 +1373,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\bcomplete\x18\x0e \x01(\bR\bcomplete\x12I\n" +
 	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x12\x1f\n" +
 	"\vnew_workers\x18\x13 \x03(\tR\n" +
-	"newWorkers\x12\x1f\n" +
+	"newWorkers\x12\x1a\n" +
+	"\breleased\x18\x14 \x03(\tR\breleased\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +

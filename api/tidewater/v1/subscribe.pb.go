@@ -649,7 +649,8 @@ type Subscriber struct {
 	AgeMs uint64 `protobuf:"varint,7,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
-	// Set by a guest until its own node has answered it. While it reads here, Await and a retention then wait for it here.
+	// Set by a guest until its own node has answered it. Await and a retention then wait for it here, also after it has
+	// ended, until it makes a call here with guest and without this.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
 	// It is ignored. Programs for v0.5.0 send it.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`

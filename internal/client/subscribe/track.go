@@ -147,6 +147,8 @@ type reporter struct {
 	told progress.Position
 	// heard says that the preferred node has answered at all.
 	heard atomic.Bool
+	// strayAt has the places of the nodes that take it for a stray, and miss it until they are told otherwise.
+	strayAt sync.Map
 	// moved is raised when next has.
 	moved   wake.Signal
 	current atomic.Int64 // in remote.nodes()
@@ -179,7 +181,7 @@ func (s *Subscription) ReportAs(who progress.Subscriber) {
 			return
 		}
 		for wake.After(ctx, progress.ReportEvery) == nil {
-			if int64(place) == r.current.Load() {
+			if int64(place) == r.current.Load() || r.owesWord(place) {
 				r.report(ctx, place)
 			}
 		}
@@ -204,14 +206,30 @@ func (r *reporter) reportPromptly(ctx context.Context) {
 func (r *reporter) report(ctx context.Context, place int) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	next := r.next.Load()
+	next, who := r.next.Load(), r.at(place)
 	_, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
-		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: r.at(place), NextIndex: next.Index, Epoch: next.Epoch, Last: r.closed}))
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next.Index, Epoch: next.Epoch, Last: r.closed}))
 	r.heed(place, err) // Of any other failure of a node, the subscription itself tells.
 	if err == nil && place == 0 {
 		r.told = next
 		r.heard.Store(true)
 	}
+	if err == nil && !who.GetStray() {
+		r.strayAt.Delete(place)
+	}
+}
+
+// answeredBy notes that a node serves the subscription. r may be nil.
+func (r *reporter) answeredBy(place int) {
+	if r != nil && place == 0 {
+		r.heard.Store(true)
+	}
+}
+
+// owesWord reports whether a node takes it for a stray, which it is no longer.
+func (r *reporter) owesWord(place int) bool {
+	_, taken := r.strayAt.Load(place)
+	return taken && r.heard.Load()
 }
 
 // heed ends the subscription if a node's error says that it is replaced. Only its own node can know that. r may be nil.
@@ -225,9 +243,13 @@ func (r *reporter) heed(place int, err error) (replaced bool) {
 
 // at returns what to say of itself at a node.
 func (r *reporter) at(place int) *v1.Subscriber {
+	stray := r.who.Name != "" && place > 0 && !r.heard.Load()
+	if stray {
+		r.strayAt.Store(place, true)
+	}
 	return &v1.Subscriber{
 		Name: r.who.Name, Worker: r.who.Worker, Instance: r.who.Instance, ReadsFormat: uint32(stream.Latest),
-		Guest: place > 0, Stray: place > 0 && !r.heard.Load(), AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
+		Guest: place > 0, Stray: stray, AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
 	}
 }
 
@@ -258,8 +280,18 @@ func (r *reporter) Close() {
 		return
 	}
 	// Somebody may await its last commands, and the preferred node may have no call whose end it would see.
+	r.closed = true
+	r.reportLast(0)
+	for place := range r.followed {
+		if r.owesWord(place) {
+			r.tasks.Go(func() { r.reportLast(place) })
+		}
+	}
+	r.tasks.Wait()
+}
+
+func (r *reporter) reportLast(place int) {
 	ctx, cancel := context.WithTimeout(r.remote.Life, stream.Promise)
 	defer cancel()
-	r.closed = true
-	r.report(ctx, 0)
+	r.report(ctx, place)
 }

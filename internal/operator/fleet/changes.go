@@ -132,7 +132,7 @@ func (v *View) draftRetire(d draft, given string) error {
 	// A name that has had only workers with ids goes with the last of them.
 	whole := keyOf(node, name)
 	host, marked, _ := strings.Cut(whole, "/")
-	if _, held := d.roster[host].Holders[marked]; hasID && !held && len(d.under(whole)) == 0 {
+	if _, held := d.roster[host].Holders[marked]; hasID && !facts.IsStray(worker) && !held && len(d.under(whole)) == 0 {
 		d.retire(whole)
 	}
 	return nil

@@ -102,7 +102,7 @@ func (v *View) recordOwn(ctx context.Context) {
 func (v *View) followRoster() {
 	board, m := v.config.Progress, unmarked(v.roster()[corePrefix+v.name])
 	for worker, roll := range board.Rolls() {
-		if m.Subscriptions[worker].Retired() && !roll.IsNew() {
+		if (m.Subscriptions[worker].Retired() && !roll.IsNew()) || (roll.Released && isRidOf(m, worker)) {
 			board.Forget(worker)
 		}
 	}
@@ -118,6 +118,10 @@ func (v *View) enrolOwn(ctx context.Context) error {
 	roster, self := v.roster(), corePrefix+v.name
 	names, about, shared := generations{}, details{}, map[string]facts.Crew{}
 	for worker, roll := range v.config.Progress.Rolls() {
+		if roll.Released {
+			retireStray(roster, names, self, worker)
+			continue
+		}
 		key, g := keyOf(self, worker), facts.Generation(roll.Generation)
 		if roll.IsNew() {
 			g = roster.Of(key) | 1

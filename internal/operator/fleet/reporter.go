@@ -192,6 +192,9 @@ func (r *Reporter) addRolls(to *v1.Sighting) {
 		if roll.Shared() {
 			to.Processes[worker] = roll.Processes
 		}
+		if roll.Released {
+			to.Released = append(to.Released, worker)
+		}
 		if roll.IsNew() {
 			to.NewWorkers = append(to.NewWorkers, worker)
 		}

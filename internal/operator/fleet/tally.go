@@ -63,7 +63,7 @@ func (d *depot) shows(onRecord facts.Generation) bool {
 	switch {
 	case d == nil:
 		return false
-	case d.runs() || (onRecord.Expected() && len(d.processes) > 0): // the last for one that has moved into the zone
+	case d.runs() || d.hasOnlyStrays() || (onRecord.Expected() && len(d.processes) > 0): // the last for one that has moved into the zone
 		return true
 	}
 	return d.subscribed != nil && (!onRecord.Retired() || d.subscribed.GetUnrecorded())
@@ -101,7 +101,7 @@ func (core *informant) take(news []*v1.Standing) error {
 			t.depots[s.GetReceiver()] = d
 		}
 		d.answered = d.answered || s.GetAnswered()
-		if s.GetUnrecorded() || (s.GetNextIndex() > 0 && !s.GetUnlisted()) {
+		if s.GetUnrecorded() || (s.GetNextIndex() > 0 && !s.GetUnlisted() && !onlyStrays(s)) {
 			d.subscribed = s
 		}
 		old, known := d.processes[s.GetProcess()]
@@ -152,7 +152,7 @@ func (t *tally) judge(
 	consider := func(name string) {
 		switch m := roster[name]; {
 		case t.counts(name, m):
-			count(name, t.judgeDepot(t.depots[name], m, restores, epoch, branch))
+			count(name, t.judgeDepot(name, m, restores, epoch, branch))
 		case t.mayCount(name, m, restores):
 			doubted = append(doubted, name)
 		}
@@ -192,9 +192,14 @@ func (t *tally) judge(
 
 // counts reports whether a node must apply the index. It needs the mutex.
 func (t *tally) counts(name string, m facts.Member) bool {
+	return t.depots[name].shows(m.Subscriptions[t.Name]) || declaresStray(m, t.Name) || t.needsOwn(name, m)
+}
+
+// needsOwn reports whether a node must have a worker that is no stray. It needs the mutex.
+func (t *tally) needsOwn(name string, m facts.Member) bool {
 	d, onRecord := t.depots[name], m.Subscriptions[t.Name]
 	switch {
-	case d.shows(onRecord) || (onRecord.Expected() && t.inZone(m)):
+	case onRecord.Expected() && t.inZone(m):
 		return true
 	case t.Declared || onRecord.Excused() || isAtCore(name):
 		return false
@@ -234,14 +239,21 @@ func (t *tally) inZone(m facts.Member) bool {
 	return t.Zone == "" || m.Zone == nil || *m.Zone == t.Zone
 }
 
-// judgeDepot returns nil if every process of a depot has applied the index. d may be nil.
-func (t *tally) judgeDepot(d *depot, m facts.Member, restores uint64, epoch stream.Epoch, branch stream.Branch) *v1.Straggler {
-	if d == nil || len(d.processes) == 0 {
+// judgeDepot returns nil if every process of a depot has applied the index. It needs the mutex.
+func (t *tally) judgeDepot(name string, m facts.Member, restores uint64, epoch stream.Epoch, branch stream.Branch) *v1.Straggler {
+	d := t.depots[name]
+	switch unheard := d == nil || len(d.processes) == 0; {
+	case unheard && !t.inZone(m) && declaresStray(m, t.Name): // It is not asked, and a stray may belong to any zone.
+		return &v1.Straggler{Reason: reasonUnknown}
+	case unheard:
 		return &v1.Straggler{Reason: reasonSilent}
 	}
 	for process, w := range d.processes {
 		at := subscribe.Position{Index: w.GetNextIndex(), Epoch: w.GetEpoch()}
 		reason := verdict(m, t.Name, t.Index, w.Standing, at.Prove(epoch, branch) != nil)
+		if reason == "" && onlyStrays(w.Standing) && t.needsOwn(name, m) {
+			return &v1.Straggler{Reason: reasonAbsent}
+		}
 		if reason != "" {
 			return &v1.Straggler{Reason: reason, AppliedIndex: max(at.Index, 1) - 1}
 		}

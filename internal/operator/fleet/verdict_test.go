@@ -44,7 +44,7 @@ func TestAVerdictMatchesAModel(t *testing.T) {
 				allApplied = allApplied && declared && runs && holder == "ada" && next > index && m.Workers[key] == 0
 			}
 		}
-		s := board.Standing("app", index)
+		s := board.Standing("app")
 		s.Answered = true
 		reason := verdict(m, "app", index, s, false)
 		if (reason == "") != (workers > 0 && allApplied) {

@@ -24,8 +24,12 @@ const (
 
 // declare adds to some changes what the roster lacks of a node or a worker. An id needs its name, which says that the
 // depot counts. Without that, a core that knows no ids would take the depot for one that does not.
+// A stray is none of the depot's own, and leaves the name as it is.
 func declare(roster facts.Roster, changes generations, node, worker string) {
 	name, _, _ := strings.Cut(worker, "/")
+	if facts.IsStray(worker) {
+		name = worker
+	}
 	for _, key := range []string{keyOf(node, name), keyOf(node, worker)} {
 		g := roster.Of(key) | 1
 		if roster.IsNews(key, g) {
@@ -69,6 +73,11 @@ func (src *source) noteWorkers(roster facts.Roster) {
 		declare(roster, src.unrecorded, receiver, "")
 	}
 	src.generation = own
+	for _, worker := range src.last.GetReleased() {
+		if facts.IsStray(worker) && validEntry(receiver, worker) && len(src.unrecorded) <= facts.MaxSubscriptions {
+			retireStray(roster, src.unrecorded, receiver, worker)
+		}
+	}
 	for worker := range workers {
 		retired := src.mustForget(worker, roster.Of(keyOf(receiver, worker)))
 		if !retired && validEntry(receiver, worker) && len(src.unrecorded) <= facts.MaxSubscriptions {
@@ -98,6 +107,11 @@ func (src *source) pollFor(m facts.Member) *v1.Poll {
 		case (known != 0 || workers[worker] != nil) && src.mustForget(worker, g):
 			poll.Forget = append(poll.Forget, worker)
 			delete(src.announced, worker) // so any later use is a new one
+		}
+	}
+	for _, worker := range report.GetReleased() {
+		if isRidOf(m, worker) {
+			poll.Forget = append(poll.Forget, worker)
 		}
 	}
 	return poll

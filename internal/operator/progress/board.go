@@ -15,6 +15,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/health"
@@ -29,9 +30,6 @@ const (
 	// givenUpAfter tells who has ended a call. A node does so only after 30 s of silence. So a
 	// call that ends much sooner was ended by the application, however slow that was before.
 	givenUpAfter = 20 * time.Second
-	// guestMark follows the name of undeclared guests in a status, and maxGuestNames bounds those entries.
-	guestMark     = "/(guest)"
-	maxGuestNames = 32
 )
 
 // Subscriber says who reads.
@@ -46,7 +44,7 @@ type Subscriber struct {
 	Age time.Duration
 	// Guest is set for a worker of another node, which is not missed here.
 	Guest bool
-	// Unheard is set for a guest until that node has answered it, and so can have declared it. It counts here while it reads.
+	// Unheard is set for a guest until that node has answered it, and so can have declared it. It is a stray: see stray.go.
 	Unheard bool
 	// Holder is the name in the credentials of a subscriber in another process.
 	Holder string
@@ -55,9 +53,6 @@ type Subscriber struct {
 }
 
 func (who Subscriber) isWorker() bool { return who.Name != "" && !who.Guest }
-
-// isUndeclared reports whether it is a worker that no node may know of.
-func (who Subscriber) isUndeclared() bool { return who.Name != "" && who.Guest && who.Unheard }
 
 // process returns what stays the same from call to call.
 func (who Subscriber) process() Subscriber {
@@ -74,6 +69,8 @@ func (who Subscriber) Check() error {
 		return errors.New("a worker's id needs the name of a subscription")
 	case who.Instance == 0:
 		return errors.New("a worker's id needs an instance: a random number that the process draws at its start")
+	case facts.IsStray(who.Worker):
+		return errors.New("a worker's id may not have an @")
 	}
 	return CheckWorker(who.Name + "/" + who.Worker)
 }
@@ -86,10 +83,10 @@ func CheckName(name string) error {
 	return nil
 }
 
-// CheckWorker accepts NAME and NAME/ID.
+// CheckWorker accepts NAME and NAME/ID, also with the id of a stray.
 func CheckWorker(key string) error {
 	name, id, hasID := strings.Cut(key, "/")
-	if err := identity.CheckName(id); hasID && err != nil {
+	if err := identity.CheckName(strings.TrimPrefix(id, facts.StrayMark)); hasID && err != nil {
 		return cmp.Or(CheckName(name), fmt.Errorf("id of a worker: %w", err))
 	}
 	return CheckName(name)
@@ -167,6 +164,7 @@ func (b *Board) Open(who Subscriber, next Position) (*Reader, error) {
 	if who.Name == "" && who.Instance == 0 {
 		who.Instance = rand.Uint64() // no report can be about it
 	}
+	b.release(now, who)
 	r, err := b.reader(now, who)
 	if err != nil {
 		return nil, err
@@ -186,15 +184,21 @@ func (b *Board) Open(who Subscriber, next Position) (*Reader, error) {
 // reader returns a subscriber's, which may be new.
 func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 	if r := b.readers[who.process()]; r != nil {
-		r.who.Unheard = who.Unheard
 		return r, nil
 	}
 	r := &Reader{board: b, who: who, changedAt: now, startedAt: now - who.Age}
-	if who.isWorker() {
-		err := b.worker(now, who.Name, who.Worker).admit(now, r)
-		if err != nil {
-			return nil, err
+	var err error
+	switch {
+	case who.isWorker():
+		err = b.worker(now, who.Name, who.Worker).admit(now, r)
+	case who.isStray():
+		w := b.worker(now, who.Name, who.strayID())
+		if !w.Released { // or else the call has been overtaken
+			err = w.admit(now, r)
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	b.readers[who.process()] = r
 	return r, nil
@@ -229,6 +233,7 @@ func (r *Reader) gotOnTime(index uint64, committedAt time.Duration) bool {
 func (b *Board) Report(who Subscriber, next Position, last bool) (undated *Reader, _ error) {
 	now := b.lock()
 	defer b.mu.Unlock()
+	b.release(now, who)
 	if b.readers[who.process()] == nil && !b.mayBeginWithReport(who, last) {
 		return nil, nil
 	}
@@ -314,11 +319,7 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 		show(key, p)
 	}
 	for _, r := range b.readers {
-		switch key := r.who.Name + guestMark; {
-		case r.who.isUndeclared() && (len(byKey) < maxGuestNames || byKey[key] != nil):
-			showReader(key, r)
-			byKey[key].Guest = true
-		case !r.who.isWorker():
+		if r.worker == nil {
 			showReader("", r)
 		}
 	}

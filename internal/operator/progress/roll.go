@@ -16,6 +16,8 @@ type Roll struct {
 	// Holder is the name in its credentials, folded, if Held says that it is known.
 	Holder string
 	Held   bool
+	// Released says of a stray that its own node has answered it, so that the roster should retire it here.
+	Released bool
 }
 
 // Shared reports whether several processes have worked as this worker at once.

@@ -8,9 +8,8 @@ import (
 )
 
 // Standing returns how far the slowest worker of a name has got, and for which workers that speaks.
-// The cores compare those with the roster, so the board need not know of all. A guest that no node
-// may have declared counts here until it has applied an index.
-func (b *Board) Standing(name string, index uint64) *v1.Standing {
+// The cores compare those with the roster, so the board need not know of all.
+func (b *Board) Standing(name string) *v1.Standing {
 	now := b.lock()
 	defer b.mu.Unlock()
 	type place struct {
@@ -32,12 +31,6 @@ func (b *Board) Standing(name string, index uint64) *v1.Standing {
 		}
 		if len(places) == before {
 			places = append(places, place{gone: true})
-		}
-	}
-	for _, r := range b.readers {
-		if r.who.Name == name && r.who.isUndeclared() && r.applied.Load().Index <= index {
-			s.Present, s.Unlisted = true, true
-			places = append(places, place{Position: r.withEpoch(r.applied.Load())})
 		}
 	}
 	if len(places) == 0 {

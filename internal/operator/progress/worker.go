@@ -72,8 +72,13 @@ func (b *Board) workersOf(now time.Duration, name string) (all []*worker) {
 	for _, w := range b.workers[name] {
 		w.sweep(now)
 	}
+	hasIDs := false
+	for id := range b.workers[name] {
+		hasIDs = hasIDs || (id != "" && !facts.IsStray(id))
+	}
 	for id, w := range b.workers[name] {
-		if id != "" || w.Held || w.Processes > 0 || len(w.processes) > 0 || len(b.workers[name]) == 1 { // as in facts.Member.Declared
+		declared := id != "" || w.Held || w.Processes > 0 || len(w.processes) > 0 || !hasIDs // as in facts.Member.Declared
+		if declared && !w.Released {
 			all = append(all, w)
 		}
 	}

@@ -43,7 +43,7 @@ func TestWorkersWithIDsMatchAModel(t *testing.T) {
 				for _, index := range at {
 					slowest = min(slowest, index)
 				}
-				s := r.Standing("app", 1)
+				s := r.Standing("app")
 				if errors.Is(err, ErrReplaced) != (latest[who.Worker] != who) || s.GetNextIndex() != slowest || len(s.GetHolders()) != len(at) || s.GetProcesses() != 1 {
 					r.t.Fatalf("seed %d: %+v gets %v, the workers are at %v, and the standing is %v", seed, who, err, at, s)
 				}
@@ -163,7 +163,7 @@ func TestAWorkerWithoutAnIDMayGainKeysOrLoseSomeButNotBoth(t *testing.T) {
 				call.Close()
 				time.Sleep(time.Minute)
 			}
-			if s := r.Standing("app", 1); (s.GetProcesses() > 1) != c.shared {
+			if s := r.Standing("app"); (s.GetProcesses() > 1) != c.shared {
 				t.Errorf("%+v: the standing is %v", c, s)
 			}
 		})
@@ -191,7 +191,7 @@ func TestOtherCredentialsEndNoWorker(t *testing.T) {
 	run(t, func(r *rig) {
 		own := r.open(Subscriber{Name: "app", Worker: "w", Holder: "ada", Instance: 1}, Position{Index: 1})
 		r.open(Subscriber{Name: "app", Worker: "w", Holder: "bob", Instance: 2}, Position{Index: 9})
-		if s := r.Standing("app", 1); own.Replaced().Err() != nil || s.GetNextIndex() != 1 {
+		if s := r.Standing("app"); own.Replaced().Err() != nil || s.GetNextIndex() != 1 {
 			t.Errorf("the worker's process ends with %v, and the standing is %v", own.Replaced().Err(), s)
 		}
 	})

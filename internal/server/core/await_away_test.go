@@ -25,6 +25,66 @@ func TestAwaitMissesAStrayThatEndsWithItsStandby(t *testing.T) {
 	})
 }
 
+func TestAwaitMissesAWorkerThatEndedBeforeItReachedItsFirstAddress(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client, standby := c.dial(), c.cores[1].Status().GetName()
+		c.startDispatcher(c.startDepot("steady", "").Reader)
+		time.Sleep(enrolment)
+		c.stop(0)
+		guest := c.startDispatcher(c.subscriber(c.addresses...).Reader)
+		time.Sleep(enrolment)
+		guest.stop()
+		c.submit(client, 1, 10)
+		time.Sleep(enrolment)
+		c.wantAwait(client, arrival(1, ""), "[{"+standby+" unattended 0}]")
+		c.start(0)
+		c.awaitReady(0)
+		c.wantAwait(client, arrival(1, ""), "[{"+standby+" unattended 0}]")
+		c.retire(standby + "/" + c.cores[1].Status().GetProgress()[0].GetName())
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+	})
+}
+
+func TestAStrayIsMissedInEveryZoneAfterItsStandbyHasLostItsMemory(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client, standby := c.dial(), c.startDepot("standby", "east")
+		c.startDispatcher(c.startDepot("steady", "west").Reader)
+		c.stop(0)
+		guest := c.startDispatcher(c.subscriber(c.addresses[0], standby.Addr()).Reader)
+		time.Sleep(enrolment)
+		c.submit(client, 1, 10)
+		c.wantAwait(client, everywhere(1), "[{standby absent 0}]") // It stands in for nobody.
+		guest.stop()
+		c.must(standby.Close())
+		c.startDispatcher(c.startDepot("standby", "east").Reader)
+		time.Sleep(enrolment)
+		c.wantAwait(client, arrival(1, ""), "[{standby unattended 0}]")
+		c.wantAwait(client, arrival(1, "west"), "[{standby unknown 0}]")
+	})
+}
+
+func TestAStandbyIsStillExcusedOnceItsStrayHasReachedItsFirstAddress(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		client, standby := c.dial(), c.startDepot("standby", "")
+		c.expect("standby/dispatch")
+		c.retire("standby/dispatch")
+		c.stop(0)
+		c.startDispatcher(c.subscriber(c.addresses[0], standby.Addr()).Reader)
+		time.Sleep(enrolment)
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+		c.start(0)
+		c.awaitReady(0)
+		time.Sleep(2 * enrolment)
+		c.must(standby.Close())
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(2, ""), "yes at 1")
+	})
+}
+
 func TestAWorkerThatRunsJustAfterARetirementIsMissed(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)

@@ -21,21 +21,6 @@ func (c *cluster) wrongYes(client *tidewater.Client, index uint64) error {
 	return nil
 }
 
-func TestAwaitMissesAWorkerThatEndedBeforeItReachedItsFirstAddress(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3)
-		client := c.dial()
-		c.startDispatcher(c.startDepot("steady", "").Reader)
-		time.Sleep(enrolment)
-		c.stop(0)
-		guest := c.startDispatcher(c.subscriber(c.addresses...).Reader)
-		time.Sleep(enrolment)
-		guest.stop()
-		c.submit(client, 1, 10)
-		knownbug.Always(t, "`await` can lose a worker that never reached its first address", c.wrongYes(client, 1))
-	})
-}
-
 func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfFewerKeys(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)

@@ -44,7 +44,7 @@ func TestAwaitMissesAWorkerThatHasOnlyReadAtAStandby(t *testing.T) {
 		time.Sleep(enrolment)
 		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "dispatch", Timeout: time.Minute}, "[{"+standby+" behind 0}]")
 		guest.stuckAt.Store(0)
-		c.wantAwait(client, arrival(1, ""), "yes at 1")
+		c.wantAwait(client, arrival(1, ""), "yes at 2")
 		c.start(0)
 		c.awaitReady(0)
 		time.Sleep(enrolment)
