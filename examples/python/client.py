@@ -179,6 +179,13 @@ class Reporter:
         self._stub = SubscribeServiceStub(node)
         self._thread = ThreadPoolExecutor(max_workers=1)
         self._last: Future[object] | None = None
+        self.answered = False
+        self.misses_stray = False  # it waits for this process until it hears that its own node has answered
+
+    def _send(self, progress: subscribe_pb2.ReportRequest) -> object:
+        response = self._stub.Report(progress, CALL_SECONDS)
+        self.answered, self.misses_stray = True, progress.subscriber.stray
+        return response
 
     def report(self, who: subscribe_pb2.Subscriber, at: Position) -> None:
         if self._last is not None and not self._last.cancel() and self._last.done():
@@ -186,7 +193,7 @@ class Reporter:
             if who.worker and isinstance(error, grpc.RpcError) and error.code() == grpc.StatusCode.ABORTED:
                 raise error  # a later process has the worker's id
         progress = subscribe_pb2.ReportRequest(subscriber=who, next_index=at.index, epoch=at.epoch)
-        self._last = self._thread.submit(self._stub.Report, progress, CALL_SECONDS)  # the next makes up for a failure
+        self._last = self._thread.submit(self._send, progress)  # the next makes up for a failure
 
 
 class Receivers(Nodes):
@@ -204,19 +211,29 @@ class Receivers(Nodes):
         It yields no commands where the position has only passed others, or has a new epoch. For status and await,
         they count as applied when the loop goes on. Each of a depot's several workers of one name gives its own id.
         """
-        own = subscribe_pb2.Subscriber(name=name, worker=worker, instance=secrets.randbits(64))
+        instance, began = secrets.randbits(64), time.monotonic()
         reporters = {node: Reporter(node) for node in self.channels}
+
+        def who(node: grpc.Channel) -> subscribe_pb2.Subscriber:
+            guest = node is not self._own
+            stray = guest and bool(name) and not reporters[self._own].answered
+            reporters[node].misses_stray |= stray
+            age_ms = int((time.monotonic() - began) * 1000) + 1  # 0 would say nothing
+            return subscribe_pb2.Subscriber(
+                name=name, worker=worker, instance=instance, age_ms=age_ms, guest=guest, stray=stray
+            )
+
         stalls = 0  # at this position
         while True:
             node = self.channels[0]
             request = subscribe_pb2.SubscribeRequest(
-                from_index=at.index, epoch=at.epoch, proof=at.proof, keys=keys, subscriber=own
+                from_index=at.index, epoch=at.epoch, proof=at.proof, keys=keys, subscriber=who(node)
             )
-            request.subscriber.guest = node is not self._own
             responses = SubscribeServiceStub(node).Subscribe(request)
             response: subscribe_pb2.SubscribeResponse
             try:
                 for response in responses:
+                    reporters[node].answered = True
                     # A stale node is cut off or stalled, so another may have more. Once all have stalled,
                     # the cause may be thin lines, on which to leave only starts a large command over.
                     # So each stay is then twice as long as the last.
@@ -230,9 +247,9 @@ class Receivers(Nodes):
                         stalls = 0 if index > at.index else stalls
                         at = Position(index, response.epoch, response.proof)
                         yield response.commands, at
-                    reporters[self._own].report(own, at)
-                    if node is not self._own:
-                        reporters[node].report(request.subscriber, at)
+                    for other, reporter in reporters.items():
+                        if other in (node, self._own) or (reporter.misses_stray and reporters[self._own].answered):
+                            reporter.report(who(other), at)
             except grpc.RpcError as error:
                 if error.code() not in PASSING or (worker and error.code() == grpc.StatusCode.ABORTED):
                     raise
