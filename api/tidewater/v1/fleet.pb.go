@@ -596,6 +596,8 @@ type Sighting struct {
 	NewWorkers []string `protobuf:"bytes,19,rep,name=new_workers,json=newWorkers,proto3" json:"new_workers,omitempty"`
 	// Only between nodes: the strays that their own nodes have answered, and that the roster should retire here.
 	Released []string `protobuf:"bytes,20,rep,name=released,proto3" json:"released,omitempty"`
+	// Only between nodes: what workers without an id read.
+	Keys map[string]*WorkerKeys `protobuf:"bytes,21,rep,name=keys,proto3" json:"keys,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The core fills in the rest.
 	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Whether it still reports to this core.
@@ -729,6 +731,13 @@ func (x *Sighting) GetReleased() []string {
 	return nil
 }
 
+func (x *Sighting) GetKeys() map[string]*WorkerKeys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 func (x *Sighting) GetAgeSeconds() float64 {
 	if x != nil {
 		return x.AgeSeconds
@@ -757,6 +766,52 @@ func (x *Sighting) GetRecentLagSeconds() []float32 {
 	return nil
 }
 
+// WorkerKeys says what a worker reads.
+type WorkerKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The empty one stands for all keys.
+	Prefixes      []string `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerKeys) Reset() {
+	*x = WorkerKeys{}
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerKeys) ProtoMessage() {}
+
+func (x *WorkerKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerKeys.ProtoReflect.Descriptor instead.
+func (*WorkerKeys) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WorkerKeys) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 // Room is the best that a receiver has measured of its place during one minute.
 type Room struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +827,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +839,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[9]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +852,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Room) GetUplinkBytesPerSecond() float32 {
@@ -848,7 +903,7 @@ type LagSample struct {
 
 func (x *LagSample) Reset() {
 	*x = LagSample{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +915,7 @@ func (x *LagSample) String() string {
 func (*LagSample) ProtoMessage() {}
 
 func (x *LagSample) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[10]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +928,7 @@ func (x *LagSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagSample.ProtoReflect.Descriptor instead.
 func (*LagSample) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LagSample) GetWorstLagSeconds() float32 {
@@ -950,7 +1005,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1017,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[11]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1030,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Poll) GetCores() []string {
@@ -1046,7 +1101,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1113,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[12]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1126,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roll) GetGeneration() uint64 {
@@ -1099,7 +1154,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1166,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[13]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1179,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Question) GetName() string {
@@ -1161,6 +1216,8 @@ type Standing struct {
 	Anonymous bool `protobuf:"varint,13,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
 	// Whether a worker runs that the receiver does not ask the cores to record: it has no room, or was just retired.
 	Unlisted bool `protobuf:"varint,14,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// As in WorkerKeys, for the worker without an id. Empty if it has not said.
+	Keys []string `protobuf:"bytes,25,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1176,7 +1233,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1245,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_fleet_proto_msgTypes[14]
+	mi := &file_tidewater_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1258,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Standing) GetNextIndex() uint64 {
@@ -1265,6 +1322,13 @@ func (x *Standing) GetUnlisted() bool {
 		return x.Unlisted
 	}
 	return false
+}
+
+func (x *Standing) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 func (x *Standing) GetReceiver() string {
@@ -1358,7 +1422,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\x01H\x00R\n" +
 	"ageSeconds\x88\x01\x01\x12!\n" +
 	"\fnowhere_else\x18\x05 \x01(\bR\vnowhereElseB\x0e\n" +
-	"\f_age_seconds\"\x85\a\n" +
+	"\f_age_seconds\"\x8e\b\n" +
 	"\bSighting\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.tidewater.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12%\n" +
@@ -1374,7 +1438,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\vgenerations\x18\x0f \x03(\v2'.tidewater.v1.Sighting.GenerationsEntryR\vgenerations\x12\x1f\n" +
 	"\vnew_workers\x18\x13 \x03(\tR\n" +
 	"newWorkers\x12\x1a\n" +
-	"\breleased\x18\x14 \x03(\tR\breleased\x12\x1f\n" +
+	"\breleased\x18\x14 \x03(\tR\breleased\x124\n" +
+	"\x04keys\x18\x15 \x03(\v2 .tidewater.v1.Sighting.KeysEntryR\x04keys\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\x12\x12\n" +
 	"\x04live\x18\x06 \x01(\bR\x04live\x12\x12\n" +
@@ -1388,7 +1453,13 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x10\x10\x13\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aQ\n" +
+	"\tKeysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.WorkerKeysR\x05value:\x028\x01J\x04\b\x10\x10\x13\"(\n" +
+	"\n" +
+	"WorkerKeys\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"\xc4\x01\n" +
 	"\x04Room\x125\n" +
 	"\x17uplink_bytes_per_second\x18\x01 \x01(\x02R\x14uplinkBytesPerSecond\x125\n" +
 	"\x17stream_bytes_per_second\x18\x02 \x01(\x02R\x14streamBytesPerSecond\x12'\n" +
@@ -1429,7 +1500,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tprocesses\x18\x02 \x01(\rR\tprocessesJ\x04\b\x03\x10\x04\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfe\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x92\x04\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
@@ -1440,7 +1511,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\x04gone\x18\x18 \x01(\bR\x04gone\x12\x1c\n" +
 	"\tprocesses\x18\f \x01(\rR\tprocesses\x12\x1c\n" +
 	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x1a\n" +
-	"\bunlisted\x18\x0e \x01(\bR\bunlisted\x12\x1a\n" +
+	"\bunlisted\x18\x0e \x01(\bR\bunlisted\x12\x12\n" +
+	"\x04keys\x18\x19 \x03(\tR\x04keys\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +
@@ -1470,7 +1542,7 @@ func file_tidewater_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_fleet_proto_rawDescData
 }
 
-var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tidewater_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*FleetRequest)(nil),         // 0: tidewater.v1.FleetRequest
 	(*FleetResponse)(nil),        // 1: tidewater.v1.FleetResponse
@@ -1481,53 +1553,57 @@ var file_tidewater_v1_fleet_proto_goTypes = []any{
 	(*ChangeRosterResponse)(nil), // 6: tidewater.v1.ChangeRosterResponse
 	(*RosterEntry)(nil),          // 7: tidewater.v1.RosterEntry
 	(*Sighting)(nil),             // 8: tidewater.v1.Sighting
-	(*Room)(nil),                 // 9: tidewater.v1.Room
-	(*LagSample)(nil),            // 10: tidewater.v1.LagSample
-	(*Poll)(nil),                 // 11: tidewater.v1.Poll
-	(*Roll)(nil),                 // 12: tidewater.v1.Roll
-	(*Question)(nil),             // 13: tidewater.v1.Question
-	(*Standing)(nil),             // 14: tidewater.v1.Standing
-	nil,                          // 15: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
-	nil,                          // 16: tidewater.v1.Sighting.StandingsEntry
-	nil,                          // 17: tidewater.v1.Sighting.ProcessesEntry
-	nil,                          // 18: tidewater.v1.Sighting.GenerationsEntry
-	nil,                          // 19: tidewater.v1.Poll.HoldersEntry
-	nil,                          // 20: tidewater.v1.Poll.QuestionsEntry
-	nil,                          // 21: tidewater.v1.Poll.RollsEntry
-	nil,                          // 22: tidewater.v1.Standing.HoldersEntry
-	(*NodeStatus)(nil),           // 23: tidewater.v1.NodeStatus
+	(*WorkerKeys)(nil),           // 9: tidewater.v1.WorkerKeys
+	(*Room)(nil),                 // 10: tidewater.v1.Room
+	(*LagSample)(nil),            // 11: tidewater.v1.LagSample
+	(*Poll)(nil),                 // 12: tidewater.v1.Poll
+	(*Roll)(nil),                 // 13: tidewater.v1.Roll
+	(*Question)(nil),             // 14: tidewater.v1.Question
+	(*Standing)(nil),             // 15: tidewater.v1.Standing
+	nil,                          // 16: tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	nil,                          // 17: tidewater.v1.Sighting.StandingsEntry
+	nil,                          // 18: tidewater.v1.Sighting.ProcessesEntry
+	nil,                          // 19: tidewater.v1.Sighting.GenerationsEntry
+	nil,                          // 20: tidewater.v1.Sighting.KeysEntry
+	nil,                          // 21: tidewater.v1.Poll.HoldersEntry
+	nil,                          // 22: tidewater.v1.Poll.QuestionsEntry
+	nil,                          // 23: tidewater.v1.Poll.RollsEntry
+	nil,                          // 24: tidewater.v1.Standing.HoldersEntry
+	(*NodeStatus)(nil),           // 25: tidewater.v1.NodeStatus
 }
 var file_tidewater_v1_fleet_proto_depIdxs = []int32{
 	7,  // 0: tidewater.v1.FleetResponse.roster:type_name -> tidewater.v1.RosterEntry
 	8,  // 1: tidewater.v1.FleetResponse.sightings:type_name -> tidewater.v1.Sighting
-	10, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
-	15, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
+	11, // 2: tidewater.v1.FleetResponse.history:type_name -> tidewater.v1.LagSample
+	16, // 3: tidewater.v1.FleetResponse.missing_core_seconds:type_name -> tidewater.v1.FleetResponse.MissingCoreSecondsEntry
 	2,  // 4: tidewater.v1.FleetResponse.hour:type_name -> tidewater.v1.Hour
 	4,  // 5: tidewater.v1.Hour.spells:type_name -> tidewater.v1.Spell
-	10, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
+	11, // 6: tidewater.v1.Hour.samples:type_name -> tidewater.v1.LagSample
 	3,  // 7: tidewater.v1.Hour.starts:type_name -> tidewater.v1.Start
-	23, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
-	9,  // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
-	16, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
+	25, // 8: tidewater.v1.Sighting.status:type_name -> tidewater.v1.NodeStatus
+	10, // 9: tidewater.v1.Sighting.room:type_name -> tidewater.v1.Room
+	17, // 10: tidewater.v1.Sighting.standings:type_name -> tidewater.v1.Sighting.StandingsEntry
 	4,  // 11: tidewater.v1.Sighting.spells:type_name -> tidewater.v1.Spell
-	17, // 12: tidewater.v1.Sighting.processes:type_name -> tidewater.v1.Sighting.ProcessesEntry
-	18, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
-	19, // 14: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
-	20, // 15: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
-	21, // 16: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
-	22, // 17: tidewater.v1.Standing.holders:type_name -> tidewater.v1.Standing.HoldersEntry
-	14, // 18: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
-	13, // 19: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
-	12, // 20: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
-	0,  // 21: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
-	5,  // 22: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
-	1,  // 23: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
-	6,  // 24: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 12: tidewater.v1.Sighting.processes:type_name -> tidewater.v1.Sighting.ProcessesEntry
+	19, // 13: tidewater.v1.Sighting.generations:type_name -> tidewater.v1.Sighting.GenerationsEntry
+	20, // 14: tidewater.v1.Sighting.keys:type_name -> tidewater.v1.Sighting.KeysEntry
+	21, // 15: tidewater.v1.Poll.holders:type_name -> tidewater.v1.Poll.HoldersEntry
+	22, // 16: tidewater.v1.Poll.questions:type_name -> tidewater.v1.Poll.QuestionsEntry
+	23, // 17: tidewater.v1.Poll.rolls:type_name -> tidewater.v1.Poll.RollsEntry
+	24, // 18: tidewater.v1.Standing.holders:type_name -> tidewater.v1.Standing.HoldersEntry
+	15, // 19: tidewater.v1.Sighting.StandingsEntry.value:type_name -> tidewater.v1.Standing
+	9,  // 20: tidewater.v1.Sighting.KeysEntry.value:type_name -> tidewater.v1.WorkerKeys
+	14, // 21: tidewater.v1.Poll.QuestionsEntry.value:type_name -> tidewater.v1.Question
+	13, // 22: tidewater.v1.Poll.RollsEntry.value:type_name -> tidewater.v1.Roll
+	0,  // 23: tidewater.v1.FleetService.Fleet:input_type -> tidewater.v1.FleetRequest
+	5,  // 24: tidewater.v1.RosterService.ChangeRoster:input_type -> tidewater.v1.ChangeRosterRequest
+	1,  // 25: tidewater.v1.FleetService.Fleet:output_type -> tidewater.v1.FleetResponse
+	6,  // 26: tidewater.v1.RosterService.ChangeRoster:output_type -> tidewater.v1.ChangeRosterResponse
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_fleet_proto_init() }
@@ -1543,7 +1619,7 @@ func file_tidewater_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_fleet_proto_rawDesc), len(file_tidewater_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

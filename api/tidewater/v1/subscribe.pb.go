@@ -652,7 +652,7 @@ type Subscriber struct {
 	// Set by a guest until its own node has answered it. Await and a retention then wait for it here, also after it has
 	// ended, until it makes a call here with guest and without this.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
-	// It is ignored. Programs for v0.5.0 send it.
+	// For a worker without an id that asks for all keys, and applies only some: the prefixes of those.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
 	ReadsFormat   uint32 `protobuf:"varint,15,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`

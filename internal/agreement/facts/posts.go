@@ -1,6 +1,10 @@
 package facts
 
-import "maps"
+import (
+	"maps"
+	"slices"
+	"strings"
+)
 
 // MaxPostsBytes bounds the encoding of one subscription's Posts.
 const MaxPostsBytes = 16 << 10
@@ -11,6 +15,26 @@ const overflow = "*"
 // Posts says what a subscription's workers read. A post is HOLDER/PREFIX, for the name in a worker's credentials
 // and a prefix of its keys. Each has the most workers that have filled it at once. Nobody changes a Posts.
 type Posts map[string]uint32
+
+// PostsOf returns those of one worker.
+func PostsOf(holder string, prefixes []string) Posts {
+	posts := Posts{}
+	for _, prefix := range prefixes {
+		posts[holder+"/"+prefix] = 1
+	}
+	return posts
+}
+
+// FilledBy reports whether some prefixes select all keys of every post, whoever holds it.
+func (p Posts) FilledBy(prefixes []string) bool {
+	for post := range p {
+		_, needed, _ := strings.Cut(post, "/")
+		if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(needed, prefix) }) {
+			return false
+		}
+	}
+	return true
+}
 
 // Overflowed reports whether there have been too many to record.
 func (p Posts) Overflowed() bool { return p[overflow] > 0 }

@@ -34,13 +34,30 @@ func (untracked) Applied(progress.Position) {}
 func (untracked) Replaced() context.Context { return nil }
 func (untracked) Close()                    {}
 
+type applyingKey struct{}
+
+// Applying returns a context under which a new subscription to all keys counts as a worker of only some.
+func Applying(ctx context.Context, keys stream.Prefixes) context.Context {
+	return context.WithValue(ctx, applyingKey{}, keys)
+}
+
+// Applies returns the keys that were given to Applying, if any.
+func Applies(ctx context.Context) stream.Prefixes {
+	keys, _ := ctx.Value(applyingKey{}).(stream.Prefixes)
+	return keys
+}
+
 // ShowOn shows a new subscription to a node of this process on that node's board.
-func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber) (*progress.Reader, error) {
+// If it reads all keys, it may say that it applies only some.
+func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber, applies stream.Prefixes) (*progress.Reader, error) {
 	reader, err := board.Open(who, s.progressAt(s.at.Index))
 	if err != nil {
 		return nil, err
 	}
-	reader.Select(s.keys)
+	if len(s.keys) > 0 {
+		applies = s.keys
+	}
+	reader.Select(applies)
 	s.tracker = reader
 	return reader, nil
 }
@@ -97,7 +114,11 @@ func (h Handler) track(ctx context.Context, s *Subscription, given *v1.Subscribe
 	if err != nil {
 		return nil, err
 	}
-	reader, err := s.ShowOn(h.Progress, who)
+	err = stream.Prefixes(given.GetApplies()).Check()
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	reader, err := s.ShowOn(h.Progress, who, given.GetApplies())
 	if err != nil {
 		return nil, ToConnect(err)
 	}
@@ -141,8 +162,10 @@ type reporter struct {
 	untracked
 	remote *Remote
 	who    progress.Subscriber
-	began  time.Time
-	next   progress.Latest
+	// applies is as in ShowOn.
+	applies stream.Prefixes
+	began   time.Time
+	next    progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
 	// heard says that the preferred node has answered at all.
@@ -165,10 +188,10 @@ type reporter struct {
 }
 
 // ReportAs reports the progress of a new subscription to a Remote, until it is closed.
-func (s *Subscription) ReportAs(who progress.Subscriber) {
+func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes) {
 	cursor := s.cursor.(*remoteCursor)
 	ctx, stop := context.WithCancel(cursor.Life)
-	r := &reporter{remote: cursor.Remote, who: who, began: time.Now(), moved: wake.New(), stop: stop}
+	r := &reporter{remote: cursor.Remote, who: who, applies: applies, began: time.Now(), moved: wake.New(), stop: stop}
 	if who.Worker != "" {
 		r.replaced, r.replace = context.WithCancel(context.Background())
 	}
@@ -263,7 +286,9 @@ func (r *reporter) moveTo(place int) *v1.Subscriber {
 		next := r.followed
 		r.tasks.Go(func() { r.follow(next) })
 	}
-	return r.at(place)
+	who := r.at(place)
+	who.Applies = r.applies
+	return who
 }
 
 func (r *reporter) Replaced() context.Context { return r.replaced }

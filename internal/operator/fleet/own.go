@@ -26,6 +26,7 @@ const coreMark = "@"
 // unmarked returns a member with its subscriptions under their own names.
 func unmarked(m facts.Member) facts.Member {
 	m.Subscriptions, m.Holders, m.Workers = unmark(m.Subscriptions), unmark(m.Holders), unmark(m.Workers)
+	m.Posts = unmark(m.Posts)
 	return m
 }
 
@@ -116,8 +117,9 @@ func (v *View) followRoster() {
 // enrolOwn has the cores agree on what the roster lacks of the board.
 func (v *View) enrolOwn(ctx context.Context) error {
 	roster, self := v.roster(), corePrefix+v.name
-	names, about, shared := generations{}, details{}, map[string]facts.Crew{}
-	for worker, roll := range v.config.Progress.Rolls() {
+	names, about, crews := generations{}, details{}, map[string]facts.Crew{}
+	rolls, keys := v.config.Progress.Rolls(), v.config.Progress.Keys()
+	for worker, roll := range rolls {
 		if roll.Released {
 			retireStray(roster, names, self, worker)
 			continue
@@ -136,8 +138,12 @@ func (v *View) enrolOwn(ctx context.Context) error {
 		if _, held := roster[self].Holders[coreMark+worker]; roll.Held && !held {
 			about[key] = roll.Holder
 		}
-		if roll.Shared() && roster[self].Workers[coreMark+worker] < 2 {
-			shared[key] = facts.Crew{Generation: g, Workers: roll.Processes}
+		crew := withKeys(facts.Crew{Generation: g}, roster[self].Posts[coreMark+worker], roll.Holder, keys[worker])
+		if roll.Shared() {
+			crew.Workers = roll.Processes
+		}
+		if roster.Lacks(key, crew) || (g > roster.Of(key) && !isEmpty(crew)) {
+			crews[key] = crew
 		}
 		if zone := roster[self].Zone; zone == nil || *zone != v.node.Zone() {
 			about[self] = v.node.Zone()
@@ -146,5 +152,5 @@ func (v *View) enrolOwn(ctx context.Context) error {
 	if err := v.enrol(ctx, names, about); err != nil {
 		return err
 	}
-	return v.recordShared(ctx, shared)
+	return v.recordCrews(ctx, crews)
 }

@@ -210,6 +210,7 @@ func (r *Reporter) report() *v1.Sighting {
 	report := &v1.Sighting{Status: s, Process: r.process, UptimeSeconds: time.Since(r.started).Seconds(), Neighbors: uint32(len(s.GetNeighbors()))}
 	report.Complete = r.board.Complete()
 	r.addRolls(report)
+	r.addKeys(report)
 	report.Spells = r.vigil.report()
 	report.Room = r.room.add(time.Since(r.started), s)
 	var feeders []*v1.Neighbor

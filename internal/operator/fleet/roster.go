@@ -114,8 +114,8 @@ func (v *View) record(ctx context.Context) {
 		v.mu.Lock()
 		v.restores, v.resting = restores, time.Now().Before(restUntil)
 		names, attendance := v.unrecorded(roster), v.attendance(roster)
-		missing, shared, complete := v.missingDetails(roster, names), v.unrecordedSharing(roster, names), v.complete(roster)
-		awaited := len(v.inquiries) > 0 && (hasWorker(names) || hasWorker(missing))
+		missing, crews, complete := v.missingDetails(roster, names), v.unrecordedCrews(roster, names), v.complete(roster)
+		awaited := len(v.inquiries) > 0 && (hasWorker(names) || hasWorker(missing) || hasWorker(crews))
 		v.mu.Unlock()
 		if rest := time.Until(restUntil); rest > 0 && !awaited {
 			v.awaitNews(ctx, rest)
@@ -126,13 +126,13 @@ func (v *View) record(ctx context.Context) {
 		switch {
 		case !settled:
 			_ = wake.After(ctx, pollEvery/16)
-		case len(names)+len(missing)+len(shared)+len(complete) == 0 && attendance == nil:
+		case len(names)+len(missing)+len(crews)+len(complete) == 0 && attendance == nil:
 			v.dropFormerFile(ctx)
 			v.awaitNews(ctx, pollEvery)
 		case !current: // the facts of a core that has just started may be old
 			current = v.config.Decide(ctx, facts.Barrier{}) == nil
 		default: // the next round finds what did not get through
-			err := v.recordWorkers(ctx, names, missing, shared) // Await takes it that a receiver which came has its zone on record.
+			err := v.recordWorkers(ctx, names, missing, crews) // Await takes it that a receiver which came has its zone on record.
 			if err == nil {
 				err = v.vouch(ctx, complete)
 			}

@@ -24,9 +24,10 @@ const (
 // verdict returns why a depot's answer does not show that a subscription has applied an index, or "" if it does.
 //
 // It does only if it speaks for exactly the workers that the roster declares, each with the credentials on record,
-// if none of them is shared, and if the slowest has passed the index at a position that no restore has undone.
+// if none of them is shared or has dropped keys, and if the slowest has passed the index at a position that no restore has undone.
 func verdict(m facts.Member, name string, index uint64, s *v1.Standing, undone bool) string {
 	declared, shared, neverRun := map[string]string{}, s.GetProcesses() > 1 || s.GetAnonymous(), false
+	shared = shared || dropsKeys(m.Posts[name], s.GetKeys())
 	for _, worker := range m.Declared() {
 		if of, id, _ := strings.Cut(worker, "/"); of == name {
 			holder, held := m.Holders[worker]

@@ -103,8 +103,8 @@ type source struct {
 	recent []float32
 	// unrecorded has the names that it runs and the roster lacks.
 	unrecorded generations
-	// shared has the workers that it has shown to be so, until the roster does.
-	shared map[string]facts.Crew
+	// crews has what it has shown of its workers' sharing and keys, until the roster does.
+	crews map[string]facts.Crew
 	// announced has, for each worker that it calls new, the generation that it got or gets for that.
 	announced generations
 	// generation is the receiver's own, as of its last report.
@@ -179,7 +179,7 @@ func (v *View) serve(conn *transport.Conn) {
 // poll asks a receiver for one report after another. The first come sooner, since
 // a receiver's state changes fastest just after its start.
 func (v *View) poll(l line) {
-	src := &source{line: l, unrecorded: generations{}, shared: map[string]facts.Crew{}}
+	src := &source{line: l, unrecorded: generations{}, crews: map[string]facts.Crew{}}
 	src.host, _, _ = net.SplitHostPort(l.RemoteAddr().String())
 	defer v.lose(identity.FoldName(l.Peer().Name), src)
 	var due atomic.Bool // says that a poll awaits its report
@@ -313,7 +313,7 @@ func (v *View) take(src *source, report *v1.Sighting) {
 	if name := identity.FoldName(s.GetName()); !src.live { // it replaces those that have ended, and an earlier connection of its own
 		for _, other := range v.sources[name] {
 			maps.Copy(src.unrecorded, other.unrecorded)
-			maps.Copy(src.shared, other.shared)
+			maps.Copy(src.crews, other.crews)
 		}
 		others := slices.DeleteFunc(v.sources[name], func(other *source) bool {
 			return !other.live || other.last.GetProcess() == report.GetProcess()
@@ -331,7 +331,7 @@ func (v *View) take(src *source, report *v1.Sighting) {
 	doubtPlaces(m, report)
 	src.recallsMore = m.Vouched < restores && (m.Restores < restores || report.GetComplete())
 	src.noteWorkers(roster)
-	if len(src.unrecorded) > 0 || lacksDetails(m, report) {
+	if len(src.unrecorded)+len(src.crews) > 0 || lacksDetails(m, report) {
 		v.news.Raise()
 	}
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// sharedPerMotion fit facts.MaxMotionBytes, with names of any length.
-	sharedPerMotion = 192
+	// bytesPerCrew is the most that one takes in a motion, with a name of any length, beside its posts.
+	bytesPerCrew = 340
 	// maxProcesses bounds how often a receiver can make the roster raise those of a worker.
 	maxProcesses = 512
 )
@@ -83,12 +83,36 @@ func (src *source) noteWorkers(roster facts.Roster) {
 		if !retired && validEntry(receiver, worker) && len(src.unrecorded) <= facts.MaxSubscriptions {
 			declare(roster, src.unrecorded, receiver, worker)
 		}
-		g := max(facts.Generation(src.last.GetGenerations()[worker]), announced[worker])
-		if processes := src.last.GetProcesses()[worker]; processes > 1 && len(src.shared) <= facts.MaxSubscriptions {
-			src.shared[keyOf(receiver, worker)] = facts.Crew{Generation: g, Workers: min(processes, maxProcesses)}
-		}
+		src.noteCrew(roster, worker, workers[worker].GetHolder())
 	}
 }
+
+// noteCrew takes a worker's sharing and keys from the last report. It needs the view's mutex.
+func (src *source) noteCrew(roster facts.Roster, worker, holder string) {
+	receiver := identity.FoldName(src.last.GetStatus().GetName())
+	key, g := keyOf(receiver, worker), max(facts.Generation(src.last.GetGenerations()[worker]), src.announced[worker])
+	crew := src.crews[key]
+	if crew.Generation > g {
+		return
+	}
+	if crew.Generation < g {
+		crew = facts.Crew{Generation: g}
+	}
+	if processes := src.last.GetProcesses()[worker]; processes > 1 {
+		crew.Workers = min(processes, maxProcesses)
+	}
+	var onRecord facts.Posts
+	if roster.Of(key) == g {
+		onRecord = roster[receiver].Posts[worker]
+	}
+	crew = withKeys(crew, onRecord, identity.FoldName(holder), src.last.GetKeys()[worker].GetPrefixes())
+	isNews := roster.Lacks(key, crew) || (g > roster.Of(key) && !isEmpty(crew))
+	if isNews && len(src.crews) <= facts.MaxSubscriptions {
+		src.crews[key] = crew
+	}
+}
+
+func isEmpty(c facts.Crew) bool { return c.Workers == 0 && len(c.Posts) == 0 }
 
 // mustForget reports whether a worker's generation on record is a retirement that came after the receiver had told of it.
 func (src *source) mustForget(worker string, onRecord facts.Generation) bool {
@@ -138,33 +162,34 @@ func lacksDetails(m facts.Member, report *v1.Sighting) bool {
 func doubtPlaces(m facts.Member, report *v1.Sighting) {
 	for worker, p := range listed(report) {
 		holder, held := m.Holders[worker]
-		if lacksSharing(m, report, worker) || (held && holder != identity.FoldName(p.GetHolder())) {
+		dropped := dropsKeys(m.Posts[worker], report.GetKeys()[worker].GetPrefixes())
+		if dropped || lacksSharing(m, report, worker) || (held && holder != identity.FoldName(p.GetHolder())) {
 			p.NeededIndex = new(uint64(0))
 		}
 	}
 }
 
-// unrecordedSharing returns what the roster lacks of shared workers, also of those that are about to be enrolled.
+// unrecordedCrews returns what the roster lacks of workers' sharing and keys, also of those that are about to be enrolled.
 // It needs the mutex.
-func (v *View) unrecordedSharing(roster facts.Roster, enrolling generations) map[string]facts.Crew {
-	shared := map[string]facts.Crew{}
+func (v *View) unrecordedCrews(roster facts.Roster, enrolling generations) map[string]facts.Crew {
+	crews := map[string]facts.Crew{}
 	for src := range v.eachSource {
-		for key, crew := range src.shared {
+		for key, crew := range src.crews {
 			if roster.Lacks(key, crew) || (crew.Generation.Expected() && crew.Generation == enrolling[key]) {
-				shared[key] = crew
+				crews[key] = crew
 			} else {
-				delete(src.shared, key)
+				delete(src.crews, key)
 			}
 		}
 	}
-	return shared
+	return crews
 }
 
 // recordWorkers enrols names and details. The holder of a shared worker comes last, since with that a yes may be given.
-func (v *View) recordWorkers(ctx context.Context, names generations, about details, shared map[string]facts.Crew) error {
+func (v *View) recordWorkers(ctx context.Context, names generations, about details, crews map[string]facts.Crew) error {
 	first, last := details{}, details{}
 	for key, detail := range about {
-		if _, isShared := shared[key]; isShared {
+		if crews[key].Workers > 1 {
 			last[key] = detail
 		} else {
 			first[key] = detail
@@ -172,7 +197,7 @@ func (v *View) recordWorkers(ctx context.Context, names generations, about detai
 	}
 	err := v.enrol(ctx, names, first)
 	if err == nil {
-		err = v.recordShared(ctx, shared)
+		err = v.recordCrews(ctx, crews)
 	}
 	if err == nil {
 		err = v.enrol(ctx, nil, last)
@@ -180,12 +205,13 @@ func (v *View) recordWorkers(ctx context.Context, names generations, about detai
 	return err
 }
 
-// recordShared must follow the enrolment of the workers that the same reports showed.
-func (v *View) recordShared(ctx context.Context, shared map[string]facts.Crew) error {
-	for keys := range slices.Chunk(slices.Sorted(maps.Keys(shared)), sharedPerMotion) {
+// recordCrews must follow the enrolment of the workers that the same reports showed.
+func (v *View) recordCrews(ctx context.Context, crews map[string]facts.Crew) error {
+	for keys := slices.Sorted(maps.Keys(crews)); len(keys) > 0; {
 		motion := facts.Staff{Crews: map[string]facts.Crew{}}
-		for _, key := range keys {
-			motion.Crews[key] = shared[key]
+		for bytes := 0; bytes < facts.MaxMotionBytes-2*facts.MaxPostsBytes && len(keys) > 0; keys = keys[1:] {
+			motion.Crews[keys[0]] = crews[keys[0]]
+			bytes += bytesPerCrew + crews[keys[0]].Posts.Bytes()
 		}
 		err := v.config.Decide(ctx, motion)
 		if err != nil {

@@ -25,9 +25,8 @@ type Reader struct {
 	replace  context.CancelFunc
 	// startedAt is when its process began, if that has told its age.
 	startedAt time.Duration
-	// keys are those that its last call asked for, if hasKeys.
-	keys    stream.Prefixes
-	hasKeys bool
+	// keys are those that its last call asked for, as fewestPrefixes returns them. They are nil if it has only reported.
+	keys []string
 	// open counts its calls in progress, and heardAt is when it last showed life.
 	open    int
 	heardAt time.Duration
@@ -104,9 +103,10 @@ func (r *Reader) serve(now time.Duration) {
 
 // Select says which keys the call that Open began asks for.
 func (r *Reader) Select(keys stream.Prefixes) {
+	fewest := fewestPrefixes(keys)
 	r.board.lock()
 	defer r.board.mu.Unlock()
-	r.keys, r.hasKeys = keys, true
+	r.keys = fewest
 	if r.worker != nil && r.noted {
 		r.worker.compareKeys(r)
 	}

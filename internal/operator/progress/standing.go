@@ -23,6 +23,9 @@ func (b *Board) Standing(name string) *v1.Standing {
 		if w.Held {
 			s.Holders[w.id] = w.Holder
 		}
+		if w.id == "" {
+			s.Keys = w.declaredKeys
+		}
 		before := len(places)
 		for r := range w.ownProcesses {
 			places = append(places, place{r.withEpoch(r.applied.Load()), !r.showsLife(now)})

@@ -4,7 +4,7 @@ package progress
 // belongs to the credentials that used it first. Nothing else tells workers apart.
 //
 // A later process under an id ends the earlier. One without an id is never ended, since its program may be older
-// than ids. So if two such processes are seen to work at once or on unrelated keys, or one with other credentials is, the
+// than ids. So if two such processes are seen to work at once, or the later on fewer keys, or one with other credentials is, the
 // worker is shared: nobody can tell any longer who is missing, and it has no place until an operator retires it.
 
 import (
@@ -50,8 +50,8 @@ type worker struct {
 	// newest is the last of them that began to work, at newestAt.
 	newest   *Reader
 	newestAt time.Duration
-	// keyed is the last of them that has said which keys it works on.
-	keyed *Reader
+	// keys are the last that one of them has worked on, as in Reader, and declaredKeys stand for them in the roster.
+	keys, declaredKeys []string
 	// replaced has the instances that a later one has ended, the oldest first.
 	replaced []uint64
 }
@@ -180,26 +180,6 @@ func (w *worker) hear(now time.Duration, r *Reader) {
 	}
 }
 
-// compareKeys takes those of a process that works. A worker without an id may gain keys, or lose some.
-// What does both at once is likelier to be another worker, whose predecessor must not be forgotten.
-func (w *worker) compareKeys(r *Reader) {
-	if w.id != "" || !r.hasKeys {
-		return
-	}
-	if was := w.keyed; was != nil && was != r && !covers(was.keys, r.keys) && !covers(r.keys, was.keys) {
-		w.share()
-	}
-	w.keyed = r
-}
-
-// covers reports whether some prefixes select every key that others do.
-func covers(some, others stream.Prefixes) bool {
-	if len(others) == 0 {
-		return some.Select(nil)
-	}
-	return !slices.ContainsFunc(others, func(prefix string) bool { return !some.Select([]byte(prefix)) })
-}
-
 // noteEnd takes the end of a call that has got no page.
 func (w *worker) noteEnd(now time.Duration, r *Reader) {
 	if r.noted && w.showsSharing(now, r) {
@@ -243,7 +223,8 @@ func (w *worker) retire(now time.Duration) {
 		w.board.listed--
 		w.board.changed.Raise()
 	}
-	w.Roll, w.listed, w.newest, w.keyed = Roll{}, false, nil, nil
+	w.Roll, w.listed, w.newest = Roll{}, false, nil
+	w.keys, w.declaredKeys = nil, nil
 	for r := range w.processes {
 		r.noted = false
 	}

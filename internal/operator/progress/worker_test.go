@@ -141,7 +141,7 @@ func TestACallerCountsOnAQuietStreamUnlessAnOutageHasBroughtIt(t *testing.T) {
 	}
 }
 
-func TestAWorkerWithoutAnIDMayGainKeysOrLoseSomeButNotBoth(t *testing.T) {
+func TestAWorkerWithoutAnIDMayGainKeysButLoseNone(t *testing.T) {
 	for _, c := range []struct {
 		id            string
 		first, second stream.Prefixes
@@ -150,7 +150,8 @@ func TestAWorkerWithoutAnIDMayGainKeysOrLoseSomeButNotBoth(t *testing.T) {
 		{"", stream.Prefixes{"west/"}, stream.Prefixes{"west/"}, false},
 		{"", stream.Prefixes{"west/"}, stream.Prefixes{"w", "east/"}, false},
 		{"", stream.Prefixes{"west/"}, nil, false},
-		{"", nil, stream.Prefixes{"west/"}, false},
+		{"", nil, stream.Prefixes{"west/"}, true},
+		{"", stream.Prefixes{"w", "west/"}, stream.Prefixes{"w"}, false},
 		{"", stream.Prefixes{"west/"}, stream.Prefixes{"east/"}, true},
 		{"", stream.Prefixes{"all/", "west/"}, stream.Prefixes{"all/", "east/"}, true},
 		{"w", stream.Prefixes{"west/"}, stream.Prefixes{"east/"}, false},

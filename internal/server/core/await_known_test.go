@@ -21,13 +21,13 @@ func (c *cluster) wrongYes(client *tidewater.Client, index uint64) error {
 	return nil
 }
 
-func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfFewerKeys(t *testing.T) {
+func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfTheSameKeys(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client, depot := c.dial(), c.startDepot("depot", "")
-		all := c.startDispatcher(depot.Reader)
+		first := c.startDispatcher(depot.Keys("east/"))
 		time.Sleep(enrolment)
-		all.stop()
+		first.stop()
 		c.startDispatcher(depot.Keys("east/"))
 		c.submit(client, 1, 10)
 		knownbug.Always(t, "`await` can take two workers without ids for one", c.wrongYes(client, 1))

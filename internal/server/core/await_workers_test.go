@@ -16,6 +16,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
@@ -102,6 +103,60 @@ func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfOtherKeys(t *testing.T) {
 			c.wantAwait(client, arrival(1, ""), "yes at 1")
 		})
 	}
+}
+
+func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfFewerKeys(t *testing.T) {
+	var many []string // too many for the roster
+	for i := range 200 {
+		many = append(many, fmt.Sprintf("%0100d", i))
+	}
+	const no, yes = "[{depot shared 1}]", "yes at 1"
+	for name, test := range map[string]struct {
+		first, applies, second []string
+		want                   string
+	}{
+		"fewer":         {nil, nil, []string{"east/"}, no},
+		"others":        {[]string{"west/"}, nil, []string{"east/"}, no},
+		"more":          {[]string{"west/"}, nil, []string{"w", "east/"}, yes},
+		"those applied": {nil, []string{"east/"}, []string{"east/"}, yes},
+		"many":          {many, nil, many, yes},
+		"fewer of many": {many, nil, many[1:], no},
+	} {
+		for _, restarts := range []bool{false, true} {
+			virtual.Run(t, fmt.Sprint(name, ", restart ", restarts), func(t *testing.T) {
+				c := newCluster(t, 1)
+				client, depot := c.dial(), c.startDepot("depot", "")
+				first, stop := context.WithTimeout(subscribe.Applying(c.ctx, test.applies), enrolment)
+				defer stop()
+				for range c.readerAs("ada", depot).Named("dispatch").Keys(test.first...).Subscribe(first, tidewater.From(1)) {
+					continue
+				}
+				if restarts {
+					c.must(depot.Close())
+					depot = c.startDepot("depot", "")
+				}
+				c.startDispatcher(c.readerAs("ada", depot).Keys(test.second...))
+				c.submit(client, 1, 10)
+				c.wantAwait(client, arrival(1, ""), test.want)
+			})
+		}
+	}
+}
+
+func TestACoreThatRestartsKnowsTheKeysOfItsWorker(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		all := c.startDispatcher(c.subscriber(c.addresses...).Reader)
+		time.Sleep(enrolment)
+		all.stop()
+		c.stop(0)
+		c.start(0)
+		c.awaitReady(0)
+		client := c.dial()
+		c.startDispatcher(c.subscriber(c.addresses...).Keys("east/"))
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(1, ""), "[{"+c.cores[0].Status().GetName()+" shared 1}]")
+	})
 }
 
 func TestAnEarlierProcessEndsNoLaterOneAfterTheirDepotRestarts(t *testing.T) {
