@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 
@@ -54,7 +55,7 @@ func (r Reader) subscriber() (progress.Subscriber, error) {
 }
 
 // open starts a subscription whose progress shows in its receiver's status.
-func (r Reader) open(from Position) (*subscribe.Subscription, error) {
+func (r Reader) open(ctx context.Context, from Position) (*subscribe.Subscription, error) {
 	who, err := r.subscriber()
 	if err != nil {
 		return nil, err
@@ -68,10 +69,10 @@ func (r Reader) open(from Position) (*subscribe.Subscription, error) {
 	}
 	subscription.Select(r.keys)
 	if r.board == nil {
-		subscription.ReportAs(who)
+		subscription.ReportAs(who, subscribe.Applies(ctx))
 		return subscription, nil
 	}
-	_, err = subscription.ShowOn(r.board, who)
+	_, err = subscription.ShowOn(r.board, who, subscribe.Applies(ctx))
 	if err != nil {
 		subscription.Close()
 		return nil, err

@@ -224,7 +224,7 @@ func (r Reader) batches(ctx context.Context, from Position, copyData bool) iter.
 func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		from := r.asKept(from) // zero once a command is applied
-		subscription, err := r.open(from)
+		subscription, err := r.open(ctx, from)
 		if err != nil {
 			yield(Update{}, err)
 			return

@@ -64,7 +64,7 @@ func (r *Replica[V]) updates(yield func(tidewater.Update, error) bool) {
 // keylessUpdates reads every command until they have keys, and then only those that the replica selects.
 func (r *Replica[V]) keylessUpdates(from tidewater.Position, yield func(tidewater.Update, error) bool) {
 	unwanted := func(c tidewater.Command) bool { return mayHaveKey(c) && !r.keys.Select(c.Key) }
-	for update, err := range r.reader(from).Keys().SubscribeUpdates(r.life, from) {
+	for update, err := range r.reader(from).Keys().SubscribeUpdates(subscribe.Applying(r.life, r.keys), from) {
 		reachedKeys := slices.ContainsFunc(update.Commands, mayHaveKey)
 		update.Commands = slices.DeleteFunc(slices.Clone(update.Commands), unwanted)
 		if !yield(update, err) || err != nil {
