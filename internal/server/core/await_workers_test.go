@@ -128,8 +128,10 @@ func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfFewerKeys(t *testing.T) {
 				client, depot := c.dial(), c.startDepot("depot", "")
 				first, stop := context.WithTimeout(subscribe.Applying(c.ctx, test.applies), enrolment)
 				defer stop()
-				for range c.readerAs("ada", depot).Named("dispatch").Keys(test.first...).Subscribe(first, tidewater.From(1)) {
-					continue
+				for _, err := range c.readerAs("ada", depot).Named("dispatch").Keys(test.first...).Subscribe(first, tidewater.From(1)) {
+					if first.Err() == nil {
+						c.must(err)
+					}
 				}
 				if restarts {
 					c.must(depot.Close())
