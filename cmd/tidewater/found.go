@@ -16,7 +16,7 @@ const foundNext = "next      once all cores have been started, run this on the a
 type foundCommand struct {
 	ownerFlags
 	Timeout time.Duration `help:"How long to wait for the cores." default:"1m" placeholder:"TIME"`
-	Yes     bool          `help:"Do not ask before replacing a history that cores still serve, or that silent ones could go on with."`
+	Yes     bool          `help:"Do not ask before replacing a history that cores still run, or that silent ones could go on with."`
 }
 
 // Help is the long text of the command.
@@ -73,7 +73,7 @@ func (c *foundCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// rivalsText says what a new history means for the cores that serve an earlier one, and for those that may.
+// rivalsText says what a new history means for the cores that run an earlier one, and for those that may.
 func rivalsText(serving, silent []string) string {
 	var lines []string
 	if len(serving) > 0 {

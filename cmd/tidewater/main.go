@@ -61,7 +61,7 @@ type commandLine struct {
 	Backup  backupCommand  `cmd:"" help:"Copy a core's log, also while it runs, and check the copy."`
 	Export  exportCommand  `cmd:"" help:"Print the commands in an archive, a backup, or the data folder of a stopped core, as \"tail --json\" does."`
 	Restore restoreCommand `cmd:"" help:"Make a core's log from a backup, for a new epoch."`
-	Found   foundCommand   `cmd:"" help:"Sign the history that restored cores wait for, in place of the cluster's earlier one."`
+	Found   foundCommand   `cmd:"" help:"Begin the history that formatted or restored cores wait for, in place of any earlier one."`
 
 	// Measure it.
 	Lab   labCommand   `cmd:"" help:"Run a fleet under set links, load and faults."`

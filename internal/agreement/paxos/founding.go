@@ -4,11 +4,13 @@ package paxos
 //
 // Format and restore leave a log Drafted, and a draft does nothing. A charter names the logs that the authority has met.
 // Each of those stores it, which is its pledge, and takes it from the authority or from another core. A charter that a
-// majority has pledged is Founded. If too few can still take it, the authority signs a higher one, which replaces the pledges.
+// majority has pledged is Founded once all cores have met. If too few can still take it, or an address in it is wrong, the
+// authority signs a higher one, which replaces the pledges.
 // A Founded log takes no other, and only a majority of those commits, so the drafts commit in one history at most.
 //
 // A log that was drafted later is not among the founders, so it never passes for a whole log of an epoch in which its core may
 // have voted. No draft stores a signature, so copies of drafts need another charter, and that has another number.
+// Copies of pledges need none, so they begin with a branch, as after a blackout.
 
 import (
 	"time"
@@ -22,6 +24,8 @@ type founding struct {
 	// charter is this core's, and told what its statuses say of it.
 	charter, told record.Charter
 	draw          uint64
+	// stored says that the process began with a signed charter, so its disk may be a copy of one that has served.
+	stored bool
 	// charters has the latest word of each core that was heard.
 	charters [record.MaxCores]record.Charter
 	heard    Set
@@ -35,14 +39,14 @@ type founding struct {
 // Founding says what a core that has no epoch yet waits for.
 type Founding struct {
 	Stage record.Stage
-	// Silent are the cores that it has not heard, and Blank those with empty logs.
-	Silent, Blank Set
+	// Silent are the cores that it has not heard, and Blank those with empty logs. Unmet are those that a pledge waits for.
+	Silent, Blank, Unmet Set
 }
 
 // Founding returns the state of the founding, as far as this core is concerned.
 func (n *Node) Founding() Founding {
 	f := &n.founding
-	return Founding{Stage: f.charter.Stage, Silent: n.view.Others() &^ f.heard, Blank: n.inStage(record.Blank)}
+	return Founding{Stage: f.charter.Stage, Silent: n.view.Others() &^ f.heard, Blank: n.inStage(record.Blank), Unmet: n.unmet()}
 }
 
 // Strangers returns the cores that hold another history than this one, which is
@@ -123,13 +127,19 @@ func (n *Node) found() {
 		n.Pledge(theirs)
 	}
 	pledged := n.heardWhere(func(_ record.Core, theirs record.Charter) bool { return theirs == f.told })
-	if next := f.told; next == f.charter && next.Stage == record.Pledged && n.view.majorityIn(pledged|Only(n.view.Self)) {
+	if next := f.told; next == f.charter && next.Stage == record.Pledged && n.unmet() == 0 && n.view.majorityIn(pledged|Only(n.view.Self)) {
 		next.Stage = record.Founded
 		n.setCharter(next)
 	}
 	if !n.founded() {
 		n.joinLate()
 	}
+}
+
+// unmet returns the cores that have not told this one, which has no epoch, that they hear it. The first
+// commit needs them all, and only until the founding can the authority mend an address.
+func (n *Node) unmet() Set {
+	return n.othersAsked().Where(func(c record.Core) bool { return n.view.Peers[c].Echo[n.view.Self] == 0 })
 }
 
 // Offer returns what the authority needs to know of this core, but for its name and its own address. clock is this core's.

@@ -135,3 +135,15 @@ func TestAnInterruptedFoundingEndsInOneHistory(t *testing.T) {
 		f.expectEpoch(fmt.Sprint("with seed ", seed), f.past[len(f.past)-1].Epoch.Number)
 	}
 }
+
+func TestNoCharterIsFoundedUntilAllCoresHearEachOther(t *testing.T) {
+	f := newFounders(t)
+	f.loses = func(to record.Core, _ paxos.Message) bool { return to == 4 }
+	charter := f.sign()
+	for _, m := range f.cores {
+		m.Pledge(charter)
+	}
+	f.expectEpoch("while nothing reaches one core", 0)
+	f.loses = nil
+	f.expectEpoch("once all have met", charter.Epoch.Number)
+}

@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -143,6 +145,17 @@ func TestEveryHistoryPassesTheNumbersOfAllEarlierOnes(t *testing.T) {
 			past, all = record.ReadPast(codec.NewReader(past.With(c).Append(nil))), all.With(c)
 		}
 	}
+}
+
+func TestClientIDsRiseAfterARestoreOfFormat6ThatTheAuthorityHasForgotten(t *testing.T) {
+	first := next(t, nil, offersOf(formatted, day1))
+	restored := next(t, nil, offersOf(restoreOf(first, stream.Format6), day1.Add(time.Minute)))
+	later := next(t, nil, offersOf(formatted, day1.Add(2*time.Minute)))
+	var failure error
+	if id := stream.ClientID(later.Epoch.Number) + later.ClientLead(); id <= restored.Opener.LastClient {
+		failure = fmt.Errorf("ids go on from %d, and have been at %d", id, restored.Opener.LastClient)
+	}
+	knownbug.Always(t, "Client ids can come again after a restore in format 6", failure)
 }
 
 func TestAnOfferIsReadAsItWasWritten(t *testing.T) {

@@ -47,6 +47,11 @@ type historyAnswer struct {
 
 func (a historyAnswer) serves() bool { return a.err == nil && a.GetWaitingFor() == "" }
 
+// holds reports whether the core has a history that it serves, or may serve again.
+func (a historyAnswer) holds() bool {
+	return a.err == nil && a.charter.Stage == record.Founded && !a.GetEnded()
+}
+
 // founder is one run of Found.
 type founder struct {
 	client      Client
@@ -69,7 +74,7 @@ type founder struct {
 // Found begins a history with the cores that are formatted or restored, and returns once they serve it. They get the
 // authority's revocations first. It then tells every core that it can reach, which stops those of earlier
 // histories. That last step is all that it does if no core waits, so it is safe to repeat. It asks consent before it signs
-// while other cores still serve, or silent ones could, and takes any error for a no.
+// while other cores still run an earlier history, or silent ones could, and takes any error for a no.
 func (c Client) Found(ctx context.Context, folder *Folder, cores []string, patience time.Duration, consent func(serving, silent []string) error) (Founded, error) {
 	revocations, err := folder.Revocations()
 	if err != nil {
@@ -168,7 +173,7 @@ func (f *founder) hand(ctx context.Context, charter record.Charter) {
 func (f *founder) askConsent(next record.Charter) error {
 	var serving []string
 	for _, a := range f.answers {
-		if name := Plain(a.GetName()); a.serves() && !slices.Contains(serving, name) {
+		if name := Plain(a.GetName()); a.holds() && !slices.Contains(serving, name) {
 			serving = append(serving, name)
 		}
 	}

@@ -46,9 +46,9 @@ func (c *Core) whyUnfounded(v *paxos.View) string {
 	case f.Stage == record.Drafted:
 		return "founding: this log was formatted or restored, and does nothing by itself. To begin a new history, start every core, " +
 			"and run 'tidewater found' on the admin machine. If the cluster runs, empty this core's data folder instead"
-	case f.Silent != 0:
-		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when %d cores have met; start or reconnect %s",
-			v.Majority(), c.list(f.Silent))
+	case f.Unmet != 0:
+		return fmt.Sprintf("founding: this log was formatted or restored, and its epoch begins when all cores have met; start or reconnect %s. "+
+			"If a core has moved, give it its address in 'advertise', and run 'tidewater found' again", c.list(f.Unmet))
 	default:
 		return "founding: this log was formatted or restored, and too few cores have the authority's signature. " +
 			"If 'tidewater found' was interrupted, run it again"

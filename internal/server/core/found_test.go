@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
@@ -185,6 +186,71 @@ func TestNothingIsSignedUnaskedWhileSilentCoresCouldBeAMajority(t *testing.T) {
 		}
 		g.awaitWaiting(0, "tidewater found")
 	})
+}
+
+func TestNothingIsSignedUnaskedBesideCoresThatWaitAfterABlackout(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		g := newGrown(t)
+		g.stop(0, 1, 2)
+		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
+		for i := 1; i < 3; i++ {
+			g.disks[i].PowerCut()
+			g.cores[i] = g.startAdded(i)
+		}
+		time.Sleep(stream.Promise)
+		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, 5*stream.Promise, refuse)
+		if fmt.Sprint(err) != "no consent for [added-1 added-2]" {
+			t.Errorf("it came to %v", err)
+		}
+	})
+}
+
+// Each core takes its charter while the others are down, and its disk is copied then.
+func TestCopiesOfPledgesDoNotServeTwoHistoriesInOneEpoch(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		virtual.Run(t, fmt.Sprint("restored ", restored), func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.submit(c.dial(), 1, 10)
+			backup := c.backUp()
+			c.stop(0, 1, 2)
+			var offers []record.Offer
+			for i, disk := range c.disks {
+				if restored {
+					c.draftFrom(backup, i)
+				} else {
+					disk.Replace(dataDir, nil)
+					c.must(store.Format(disk, dataDir, store.Identity{Cluster: c.authority.Cluster(), Core: record.Core(i), Cores: 3}))
+				}
+				c.start(i)
+				offers = append(offers, c.cores[i].Offer())
+				c.stop(i)
+			}
+			charter, err := c.authority.Charter(offers...)
+			c.must(err)
+			var copies []faultfs.Snapshot
+			for i, disk := range c.disks {
+				c.start(i)
+				c.must(c.cores[i].Pledge(charter))
+				time.Sleep(stream.Promise)
+				c.stop(i)
+				copies = append(copies, disk.Snapshot(dataDir))
+			}
+			for i := range c.cores {
+				c.start(i)
+			}
+			serve := func(text string) tidewater.Command {
+				c.blackout(copies...)
+				index, err := c.dial().Submit(c.ctx, []byte(text))
+				c.must(err)
+				command, err := c.first(c.subscriber(c.addresses...).Reader, tidewater.From(index))
+				c.must(err)
+				return command
+			}
+			if lost, other := serve("lost"), serve("other"); lost.Epoch == other.Epoch {
+				t.Errorf("in epoch %d, index %d is %q and index %d is %q", lost.Epoch, lost.Index, lost.Data, other.Index, other.Data)
+			}
+		})
+	}
 }
 
 func TestCoresThatNeverHearOfARestoreDoNotGoOn(t *testing.T) {
