@@ -14,10 +14,10 @@ In v0.5.0 the cores drew the number once all had met, so that state lasted only 
 | A branch at every first recovery | No command would carry the number that `found` prints |
 | Treat a stored pledge as a draft | It leaves out a log that is founded and has yet to recover |
 | Draw the branch as the process starts | Such a log may join a cluster that runs, which would get a branch for nothing |
-| **A first recovery draws a branch if the process began with a signed charter** | One condition. A restart during a founding now counts as a blackout, which no reader can have seen |
+| A core draws it in its first recovery, if its process began with a signed charter | Built. But if only a minority of the copies had the charter, and lost some messages, the others recovered first, with no branch |
+| **Such a process gives every founder an earlier incarnation** | Its statuses spread that, and a first recovery needs its answer, so all draw a branch by the usual rule. In a cluster that runs it changes nothing |
 
-The cores that draw it are those whose copies had the charter. `found` hands it to all at once, so copies differ in that only if
-they date from the milliseconds of a delivery. A majority of drafts could then recover before the others have drawn. That was not seen.
+So a restart during a founding counts as a blackout, which no reader can have seen.
 
 ## A forgotten `advertise` cost the whole restore
 

@@ -21,7 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// drawBranch is for a recovery with no majority of proven disks, but for an epoch's first in a process that has seen it signed.
+// drawBranch is for a recovery, other than an epoch's first, with no majority of proven disks.
 // Statuses spread the highest number, and no vote of this core reaches a leader without it.
 // They also spread a new ballot, or the recovered cores would vote for the old one's proposals.
 func (n *Node) drawBranch() {

@@ -24,8 +24,6 @@ type founding struct {
 	// charter is this core's, and told what its statuses say of it.
 	charter, told record.Charter
 	draw          uint64
-	// stored says that the process began with a signed charter, so its disk may be a copy of one that has served.
-	stored bool
 	// charters has the latest word of each core that was heard.
 	charters [record.MaxCores]record.Charter
 	heard    Set
@@ -133,6 +131,20 @@ func (n *Node) found() {
 	}
 	if !n.founded() {
 		n.joinLate()
+	}
+}
+
+// presumeEarlierRun is for a process that begins with a signed charter, before its epoch's first recovery. Its disk may be a copy of one
+// that has served since. So it gives each founder an earlier incarnation, and whoever recovers with its answer draws a branch.
+func (n *Node) presumeEarlierRun() {
+	charter := n.founding.charter
+	if charter.Stage < record.Pledged || n.me.Sure || n.me.Incarnations[n.view.Self] > 0 {
+		return
+	}
+	for c, log := range charter.Founders {
+		if log != 0 {
+			n.me.Incarnations[c] = max(n.me.Incarnations[c], 1)
+		}
 	}
 }
 

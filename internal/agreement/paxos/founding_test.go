@@ -147,3 +147,20 @@ func TestNoCharterIsFoundedUntilAllCoresHearEachOther(t *testing.T) {
 	f.loses = nil
 	f.expectEpoch("once all have met", charter.Epoch.Number)
 }
+
+// The disks are copies from a moment at which only the first had the charter.
+func TestOneStoredPledgeAmongDraftsBeginsWithABranch(t *testing.T) {
+	for _, lossy := range []bool{false, true} {
+		f := newFounders(t)
+		charter := f.sign()
+		f.bootWith(0, charter)
+		f.loses = func(to record.Core, m paxos.Message) bool {
+			status, is := m.(*paxos.Status)
+			return lossy && to == 0 && is && status.From == 4 && status.Ledger != nil
+		}
+		f.expectEpoch("once the copies have met", charter.Epoch.Number)
+		if me := f.cores[1].View().Me(); me.Branch == 0 {
+			t.Errorf("with lost ledgers %t, a core awaits no branch", lossy)
+		}
+	}
+}

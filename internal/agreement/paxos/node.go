@@ -156,7 +156,7 @@ func New(now time.Duration, cfg Config) *Node {
 		Branch: voter.Branch, Ballot: voter.Promised, Applied: applied, Dropped: applied,
 	}
 	n.founding = founding{charter: cfg.Charter, told: cfg.Charter, draw: cfg.Draw, listenFor: cfg.ListenFor}
-	n.founding.stored = cfg.Charter.Stage >= record.Pledged
+	n.presumeEarlierRun()
 	if n.founded() {
 		n.me.Epoch = cfg.Charter.Epoch
 	}

@@ -91,7 +91,7 @@ func (n *Node) recover() {
 	}
 	if n.recovery.incarnation == 0 {
 		if r := n.Recovery(); r.Enough {
-			if !r.SureSuffice && (n.me.Incarnations[n.view.Self] > 0 || n.founding.stored) {
+			if !r.SureSuffice && n.me.Incarnations[n.view.Self] > 0 {
 				if !n.keepProven() {
 					return
 				}
