@@ -74,6 +74,10 @@ func (src *source) noteWorkers(roster facts.Roster) {
 		if !retired && validEntry(receiver, worker) && len(src.unrecorded) <= facts.MaxSubscriptions {
 			declare(roster, src.unrecorded, receiver, worker)
 		}
+		g := max(facts.Generation(src.last.GetGenerations()[worker]), announced[worker])
+		if processes := src.last.GetProcesses()[worker]; processes > 1 && len(src.shared) <= facts.MaxSubscriptions {
+			src.shared[keyOf(receiver, worker)] = facts.Crew{Generation: g, Workers: min(processes, maxProcesses)}
+		}
 	}
 }
 
@@ -131,16 +135,35 @@ func doubtPlaces(m facts.Member, report *v1.Sighting) {
 func (v *View) unrecordedSharing(roster facts.Roster, enrolling generations) map[string]facts.Crew {
 	shared := map[string]facts.Crew{}
 	for src := range v.eachSource {
-		for worker, processes := range src.last.GetProcesses() {
-			key := keyOf(src.last.GetStatus().GetName(), worker)
-			g := max(facts.Generation(src.last.GetGenerations()[worker]), src.announced[worker])
-			crew := facts.Crew{Generation: g, Workers: min(processes, maxProcesses)}
-			if processes > 1 && (roster.Lacks(key, crew) || (g.Expected() && g == enrolling[key])) {
+		for key, crew := range src.shared {
+			if roster.Lacks(key, crew) || (crew.Generation.Expected() && crew.Generation == enrolling[key]) {
 				shared[key] = crew
+			} else {
+				delete(src.shared, key)
 			}
 		}
 	}
 	return shared
+}
+
+// recordWorkers enrols names and details. The holder of a shared worker comes last, since with that a yes may be given.
+func (v *View) recordWorkers(ctx context.Context, names generations, about details, shared map[string]facts.Crew) error {
+	first, last := details{}, details{}
+	for key, detail := range about {
+		if _, isShared := shared[key]; isShared {
+			last[key] = detail
+		} else {
+			first[key] = detail
+		}
+	}
+	err := v.enrol(ctx, names, first)
+	if err == nil {
+		err = v.recordShared(ctx, shared)
+	}
+	if err == nil {
+		err = v.enrol(ctx, nil, last)
+	}
+	return err
 }
 
 // recordShared must follow the enrolment of the workers that the same reports showed.
