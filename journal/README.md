@@ -671,5 +671,6 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [4561](4561-an-old-tick-tells-nobody-to-undo.md): An old tick tells nobody to undo
 - [4580](4580-a-test-of-votes-past-a-gap.md): A test of votes past a gap, and of lost disks
 - [4600](4600-an-independent-test-of-the-registered-archive.md): An independent test of the registered archive
+- [4620](4620-what-a-test-of-found-showed.md): What a test of `found` showed
 - [4660](4660-a-stray-is-declared-at-its-standby.md): A stray is declared at its standby
 - [4661](4661-the-keys-of-a-worker-without-an-id.md): The keys of a worker without an id

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/sim/agreement"
 )
 
@@ -64,18 +63,8 @@ func TestARegionThatReturnsCatchesUpOnOneCopy(t *testing.T) {
 				thin := agreement.Thin{Layout: agreement.Layout{4: west, west, west}, Absent: 0b1110000, AbsentFor: away}
 				thin.Links[east][west], thin.Links[west][east] = streams, streams
 				oneCopy := time.Duration(float64(away) / (streams - 1))
-				flow := flowOf(t, thin)
-				var late error
-				if flow.CatchUp > oneCopy+time.Second/2 {
-					late = fmt.Errorf("they take %v, and one copy in the room that the stream leaves takes %v", flow.CatchUp, oneCopy)
-				}
-				if streams == 1.4 && away == 2*time.Second { // This case is late for a few seeds in a hundred.
-					knownbug.Sometimes(t, "Cores that return behind a thin link stay behind", late)
-				} else if late != nil {
-					t.Error(late)
-				}
-				if flow.Takeovers > 0 {
-					t.Error("the leader has changed")
+				if flow := flowOf(t, thin); flow.CatchUp > oneCopy+time.Second/2 || flow.Takeovers > 0 {
+					t.Errorf("one copy in the room that the stream leaves takes %v", oneCopy)
 				}
 			})
 		}
