@@ -659,11 +659,14 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [4252](4252-a-lease-service-publishes-by-bytes.md): A lease service publishes by bytes too
 - [4300](4300-a-late-core-votes-past-its-gap.md): A late core votes past its gap
 - [4301](4301-why-a-busy-core-catches-up-slowly.md): Why a busy core catches up slowly
+- [4350](4350-a-hub-that-cannot-collapse.md): A hub that cannot collapse
+- [4351](4351-who-can-be-dialed.md): Passing on only the addresses that were reached
 - [4400](4400-the-end-of-a-stopped-log.md): What a stopped core's log proves about its end
 - [4401](4401-what-a-lab-report-may-claim.md): A lab report claims only what its run tried
 - [4402](4402-a-core-that-cannot-vote-is-away.md): A core that cannot vote is away, even if it talks
 - [4403](4403-a-disk-that-is-declared-lost.md): One command ends a blackout with a dead core
 - [4404](4404-cores-that-come-back-measured.md): Cores that come back, measured beside v0.5.0
+- [4405](4405-storm-and-hubs-beside-v0.5.0.md): Storm and hubs, measured beside v0.5.0
 - [4500](4500-a-test-of-the-leases-of-format-7.md): A test of the leases of format 7
 - [4520](4520-a-test-of-backups-and-of-the-roll.md): A test of backups and of the roll from v0.5.0
 - [4540](4540-an-independent-test-of-declared-workers.md): An independent test of declared workers
@@ -672,5 +675,6 @@ that it names. [The manual](../README.md#documentation) describes today's produc
 - [4580](4580-a-test-of-votes-past-a-gap.md): A test of votes past a gap, and of lost disks
 - [4600](4600-an-independent-test-of-the-registered-archive.md): An independent test of the registered archive
 - [4620](4620-what-a-test-of-found-showed.md): What a test of `found` showed
+- [4640](4640-hubs-only-where-there-are-firewalls.md): Hubs only where there are firewalls
 - [4660](4660-a-stray-is-declared-at-its-standby.md): A stray is declared at its standby
 - [4661](4661-the-keys-of-a-worker-without-an-id.md): The keys of a worker without an id
