@@ -15,11 +15,11 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
-	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/server/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -77,7 +77,7 @@ func (l *liar) reader(t *testing.T, cluster *coretest.Cluster) tidewater.Reader 
 	path, handler = tidewaterv1connect.NewIndexServiceHandler(l)
 	n.Mount(path, handler, access)
 	n.Serve()
-	time.Sleep(stream.Promise) // for a tick in the latest format
+	time.Sleep(stream.DeliveryDeadline) // for a tick in the latest format
 	config := tidewater.SubscriberConfig{Credentials: cluster.File(identity.Client, "app"), Addresses: []string{n.Address()}}
 	if !l.alone {
 		config.Cores = cluster.Addresses

@@ -12,16 +12,23 @@ import (
 	"testing"
 )
 
-const internal = "tidewater.example/tidewater/internal/"
+const (
+	module   = "tidewater.example/tidewater"
+	internal = module + "/internal/"
+)
 
 var (
+	// layers are the folders of internal/, from the bottom up. "." is the module's public packages.
+	layers = []string{
+		"base", "stream", "history", "consensus", "gossip", "network", "storage", "node", "client", "fleet", "admin",
+		"server", ".", "apps", "rigs",
+	}
 	// purePackages hold the protocols and their policies.
 	purePackages = []string{
-		"agreement/facts", "agreement/paxos", "agreement/record", "agreement/sequencer", "base/assert", "base/codec",
-		"dissemination/gossip", "dissemination/membership", "history", "stream", "tune",
+		"base/assert", "base/codec", "base/estimate", "base/flow", "stream", "history", "consensus", "gossip", "client/route",
 	}
 	// testBeds may inject faults and force settings. Nothing else may reach them.
-	testBeds = []string{"rigs/forced", "rigs/lab", "rigs/sim", "storage/vfs/faultfs"}
+	testBeds = []string{"rigs/forced", "rigs/lab", "rigs/sim", "base/vfs/faultfs"}
 )
 
 func within(path string, packages []string) bool {
@@ -52,6 +59,37 @@ func eachFile(t *testing.T, visit func(name, dir string, file *ast.File, imports
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAFolderImportsOnlyTheLayersBelowIt(t *testing.T) {
+	eachFile(t, func(name, dir string, _ *ast.File, imports []string) {
+		if strings.HasSuffix(dir, "test") { // a helper of tests, as net/http/httptest is
+			return
+		}
+		folder, _, _ := strings.Cut(dir, "/")
+		layer := slices.Index(layers, folder)
+		if layer < 0 {
+			t.Errorf("%s is in no layer", name)
+			return
+		}
+		for _, path := range imports {
+			if slices.Index(layers, layerOf(path)) > layer {
+				t.Errorf("%s imports %s, which is in a higher layer", name, path)
+			}
+		}
+	})
+}
+
+// layerOf returns "" for the generated API and for other modules, which any layer may import.
+func layerOf(path string) string {
+	if own, ok := strings.CutPrefix(path, internal); ok {
+		folder, _, _ := strings.Cut(own, "/")
+		return folder
+	}
+	if within(path, []string{module}) && !within(path, []string{module + "/api"}) {
+		return "."
+	}
+	return ""
 }
 
 func TestProductCannotReachTheTestBeds(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/client/subscribe"
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -11,13 +11,13 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/core/coretest"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // exampleCluster is a real cluster of one core, inside the test's process.

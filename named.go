@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 
 	"tidewater.example/tidewater/internal/client/subscribe"
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node/progress"
 )
 
 // Named has subscriptions go under a name of 1 to 63 letters, digits, '.', '_' or '-'.

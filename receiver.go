@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/dissemination/relay"
-	"tidewater.example/tidewater/internal/dissemination/relay/spool"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/server/receiver"
+	"tidewater.example/tidewater/internal/server/relay"
+	"tidewater.example/tidewater/internal/server/relay/spool"
 )
 
 // ReceiverConfig describes a receiver. Credentials and Seeds are required.

@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/client/remote"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
 )
 
 // theft is a cluster, and a thief who runs a core of its own with earlier credentials. It is also the

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/tune/agree"
-	"tidewater.example/tidewater/internal/tune/spread"
+	"tidewater.example/tidewater/internal/consensus/agree"
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/gossip/spread"
 )
 
 func TestTheTuningPageNamesTheValuesThatNodesShow(t *testing.T) {

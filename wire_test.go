@@ -14,12 +14,12 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/dissemination/membership"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/gossip/membership"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -50,12 +50,12 @@ func agreementSamples() (samples []sample) {
 	for _, m := range []paxos.Message{
 		&paxos.Status{
 			From: 1, Run: 2, Seq: 3, Epoch: stream.Epoch{Number: 4, Parent: 2, FirstIndex: 5}, SentAt: time.Hour, Echo: times,
-			Charter: &record.Charter{Stage: record.Pledged, Opener: header, Founders: [record.MaxCores]uint64{6: 1 << 63}},
-			Sure:    true, Incarnations: record.Incarnations{6, 6: 7}, Branch: 23, Ballot: ballot, Proposed: 8,
+			Bootstrap: &record.Bootstrap{Stage: record.Pledged, Opener: header, Founders: [record.MaxCores]uint64{6: 1 << 63}},
+			Recovered: true, Incarnations: record.Incarnations{6, 6: 7}, Branch: 23, Ballot: ballot, Proposed: 8,
 			Vote: paxos.Prefix{Ballot: ballot, To: 9}, Chosen: paxos.Prefix{To: 10}, Applied: 11, Dropped: 12, LastBlock: 13,
 			Disk: paxos.Disk{Low: true, Base: 14}, Closed: 15, Have: [record.MaxCores]uint64{16, 6: 17},
-			Opinion: paxos.Opinion{Deaf: 18, Gone: 19, Heir: 6, Fit: true, Late: true, Parent: 4, RoundTrip: times, Price: times}, Proposals: accepts,
-			Ledger: &paxos.Ledger{
+			Opinion: paxos.Opinion{Deaf: 18, Gone: 19, Successor: 6, Fit: true, Late: true, Parent: 4, RoundTrip: times, Price: times}, Proposals: accepts,
+			Promise: &paxos.Promise{
 				Voter: record.Voter{Promised: ballot, Incarnations: record.Incarnations{20}, Whole: true},
 				Heard: [record.MaxCores]record.Run{21, 6: 22}, Accepts: accepts,
 			},

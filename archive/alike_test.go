@@ -17,10 +17,10 @@ import (
 	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
-	"tidewater.example/tidewater/internal/server/node"
 	writing "tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
@@ -38,7 +38,7 @@ func (l idleLog) Open() (subscribe.Cursor, error) { return l, nil }
 func (idleLog) Close()                            {}
 
 func (l idleLog) Block(ctx context.Context, at subscribe.Position) (*stream.Signed, error) {
-	epoch, last := l.Charter().Epoch, l.Last()
+	epoch, last := l.Bootstrap().Epoch, l.Last()
 	if _, err := at.Admits(epoch, last.Branch); err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (s *saga) grow() {
 		last := s.log.Last()
 		at := tidewater.Position{Index: last.NextIndex() - s.random.Uint64N(2)}
 		s.positions = append(s.positions, at)
-		at.Epoch = s.log.Charter().Epoch.NumberBefore(last.Branch, at.Index)
+		at.Epoch = s.log.Bootstrap().Epoch.NumberBefore(last.Branch, at.Index)
 		s.positions = append(s.positions, at)
 		at.Proof = history.Proof{Proof: last.Proof()}.Text()
 		s.positions = append(s.positions, at)

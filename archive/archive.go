@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/apps/commands"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/storage/archive"
-	"tidewater.example/tidewater/internal/storage/archive/commands"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
 )
 
@@ -118,7 +118,7 @@ func (a *Archive) read(ctx context.Context, q Query, take func([]tidewater.Comma
 		if err != nil {
 			return err
 		}
-		if batch := filter.Of(h.Charter.Epoch, block); len(batch) > 0 && !take(batch) {
+		if batch := filter.Of(h.Bootstrap.Epoch, block); len(batch) > 0 && !take(batch) {
 			break
 		}
 	}

@@ -10,12 +10,12 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/archive"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/client/remote"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	writing "tidewater.example/tidewater/internal/storage/archive"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
 )
 
 func TestAReaderGoesOnToTheLiveStreamWithNoGap(t *testing.T) {

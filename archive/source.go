@@ -56,7 +56,7 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 		return c.idle(ctx, at)
 	}
 	c.reached = block.NextIndex()
-	signed := &stream.Signed{Block: block, Epoch: c.history.Charter.Epoch}
+	signed := &stream.Signed{Block: block, Epoch: c.history.Bootstrap.Epoch}
 	if at.Epoch > signed.EpochNumber() {
 		_, err = c.end(ctx, at)
 	}
@@ -85,7 +85,7 @@ func (c *cursor) end(ctx context.Context, at subscribe.Position) (*stream.Signed
 	if err != nil {
 		return nil, err
 	}
-	end := &stream.Signed{Epoch: c.history.Charter.Epoch}
+	end := &stream.Signed{Epoch: c.history.Bootstrap.Epoch}
 	end.Header = stream.Header{FirstIndex: c.NextIndex(), Time: last.Time, Branch: last.Branch}
 	switch admitted, err := at.Admits(end.Epoch, end.Branch); {
 	case admitted || err != nil:

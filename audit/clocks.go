@@ -11,7 +11,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/audit/history"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 var clockFaults = []fault{

@@ -31,7 +31,7 @@ func (c jsonCommand) delivery() history.Delivery {
 	return deliveryOf(c.Index, c.Client, c.Seq, labelled(c.Sender, c.Key, c.Data), c.Time, time.UnixMicro(c.LeaseTimeUs))
 }
 
-// beginKeyed draws a command of east's. Some are large and pack well, and some are forbidden.
+// beginKeyed draws a command of east's. Some are large and compress well, and some are forbidden.
 func (w *workload) beginKeyed(random *rand.Rand, site string) (history.Attempt, []byte) {
 	c := w.newCommand(random, distinctSize)
 	data := c.bytes()

@@ -11,15 +11,15 @@ import (
 	"os"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/relay"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/forced"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/server/receiver"
+	"tidewater.example/tidewater/internal/server/relay"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 // nodeCommand is the product's server, with what its own program does not offer.

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // ailment is what is wrong with a running node's disk.

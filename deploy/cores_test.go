@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/node/health"
 	"tidewater.example/tidewater/internal/rigs/loopback"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )

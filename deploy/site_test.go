@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/node/health"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/loopback"
 	"tidewater.example/tidewater/internal/rigs/process"

@@ -14,9 +14,9 @@ func TestNoChangeIsSeenInAStateWhoseBytesVary(t *testing.T) {
 	shelves := map[string]int{"bolts": 1, "nuts": 2}
 	for name, snapshot := range map[string]func(io.Writer) error{
 		"a small map under gzip": func(w io.Writer) error {
-			packer, _ := gzip.NewWriterLevel(w, gzip.HuffmanOnly)
-			_ = gob.NewEncoder(packer).Encode(shelves)
-			return packer.Close()
+			compressor, _ := gzip.NewWriterLevel(w, gzip.HuffmanOnly)
+			_ = gob.NewEncoder(compressor).Encode(shelves)
+			return compressor.Close()
 		},
 		"a date": func(w io.Writer) error {
 			_, err := fmt.Fprint(w, time.Now().Unix())

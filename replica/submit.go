@@ -64,7 +64,7 @@ func (r *Replica[V]) request(ctx context.Context, key string, data []byte) (Resu
 	sending, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() {
-		_ = wake.After(sending, stream.Promise/16) // either way, it is over
+		_ = wake.After(sending, stream.DeliveryDeadline/16) // either way, it is over
 		cancel(ctx.Err())
 	})()
 	return r.submit(ctx, sending, key, data)

@@ -29,7 +29,7 @@ func (r *Replica[V]) Sync(ctx context.Context) error {
 		}
 		want := present.Next
 		if before > want.Index { // The cores have lost commands that the state has. Its subscription will tell.
-			_ = wake.After(ctx, stream.Promise/16)
+			_ = wake.After(ctx, stream.DeliveryDeadline/16)
 			continue
 		}
 		// A state of an earlier epoch may be further on in a history that was undone. Its subscription will tell.
@@ -45,7 +45,7 @@ func (r *Replica[V]) Sync(ctx context.Context) error {
 		if err != nil || !later {
 			return cmp.Or(r.Err(), err)
 		}
-		_ = wake.After(ctx, stream.Promise/16) // The epoch has changed since the read, so read again.
+		_ = wake.After(ctx, stream.DeliveryDeadline/16) // The epoch has changed since the read, so read again.
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/base/trace"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/dispatch"
 	"tidewater.example/tidewater/internal/server/receiver"

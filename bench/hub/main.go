@@ -25,7 +25,7 @@ type rig struct {
 	Phase   time.Duration `help:"How long the warm-up and each measurement take." default:"5s"`
 	Ramp    time.Duration `help:"How long the load takes to rise, before the warm-up." default:"3s"`
 	HubOn   string        `help:"The hub's processors, as taskset names them. Keep this command off them." default:"0,1"`
-	Readers int           `help:"How many depots have an application, since one process can unpack only so much. All take and check each piece." default:"12"`
+	Readers int           `help:"How many depots have an application, since one process can decompress only so much. All take and check each piece." default:"12"`
 	Trace   bool          `help:"Print a line for each second."`
 	CoreOn  string        `help:"The core's processors." default:"2-5"`
 }

@@ -85,7 +85,7 @@ func (n *nodes) hubStatus() *v1.NodeStatus {
 	}
 	client := transport.HTTPClient(credentials, nil, identity.Receiver)
 	defer client.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(context.Background(), stream.Promise)
+	ctx, cancel := context.WithTimeout(context.Background(), stream.DeliveryDeadline)
 	defer cancel()
 	response, err := tidewaterv1connect.NewStatusServiceClient(client, n.Nodes[1].API).Status(ctx, connect.NewRequest(&v1.StatusRequest{}))
 	if err != nil {

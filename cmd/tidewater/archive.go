@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
+	"tidewater.example/tidewater/internal/client/remote"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/storage/archive"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -36,7 +36,7 @@ func (archiveCommand) Help() string {
 
 // Validate is called by the parser.
 func (c *archiveCommand) Validate() error {
-	if c.Retain != nil && time.Duration(*c.Retain) < stream.Promise {
+	if c.Retain != nil && time.Duration(*c.Retain) < stream.DeliveryDeadline {
 		return fmt.Errorf("--retain would keep commands for only %v; to keep all, leave it out", c.Retain)
 	}
 	if c.AcceptGaps && c.Follow {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
 )
@@ -120,7 +120,7 @@ func printArchive(w io.Writer, r archive.Report) {
 	for _, e := range r.Epochs {
 		fmt.Fprintf(w, "cluster   %s\n", admin.Plain(e.Cluster))
 		fmt.Fprintf(w, "epoch     %d\n", e.Lines[0].Epoch)
-		if restored := e.Charter.Epoch; restored.FirstIndex > 1 {
+		if restored := e.Bootstrap.Epoch; restored.FirstIndex > 1 {
 			fmt.Fprintf(w, "restored  from epoch %d, up to index %d\n", e.RestoredFrom, restored.FirstIndex-1)
 		}
 		fmt.Fprintf(w, "commands  %s\n", commandsText(e.Lines[0].Gap))
@@ -136,9 +136,9 @@ func printArchive(w io.Writer, r archive.Report) {
 		}
 		for _, s := range e.Snapshots {
 			fmt.Fprintf(w, "snapshot  at index %d, %d bytes, in %s\n", s.Index, s.Size,
-				admin.Plain(facts.LineName(s.Application)))
+				admin.Plain(metadata.LineName(s.Application)))
 		}
-		fmt.Fprintf(w, "size      %.1f MB unpacked; checkpoints: %d\n", float64(e.Bytes)/1e6, len(e.Checkpoints))
+		fmt.Fprintf(w, "size      %.1f MB decompressed; checkpoints: %d\n", float64(e.Bytes)/1e6, len(e.Checkpoints))
 		if len(e.Signers) > 0 {
 			fmt.Fprintf(w, "signed    by %s\n", strings.Join(e.Signers, ", "))
 		} else if len(e.Authority) == 0 {

@@ -7,18 +7,18 @@ import (
 	"io"
 	"path/filepath"
 
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // proofPatience is how long a running core has to prove its log current.
-const proofPatience = 8 * stream.Promise
+const proofPatience = 8 * stream.DeliveryDeadline
 
 const backUpAnother = "back up a core that is ready or, to copy just what this folder has, give only --data-dir and --to"
 

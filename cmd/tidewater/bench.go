@@ -22,7 +22,7 @@ type benchCommand struct {
 	InFlight int           `help:"With --rate 0, how many commands each client keeps unanswered." default:"256"`
 	Clients  int           `help:"How many clients submit." default:"64"`
 	Size     byteSize      `help:"The size of a command." default:"1024"`
-	Dispatch bool          `help:"Send JSON of about 1 KB, which packs to a quarter, in place of --size random bytes."`
+	Dispatch bool          `help:"Send JSON of about 1 KB, which compresses to a quarter, in place of --size random bytes."`
 	Duration time.Duration `help:"How long to measure." default:"10s"`
 	Warmup   time.Duration `help:"How long to run before that." default:"1s"`
 	Via      string        `help:"How to submit: go (the Go client), grpc (the Pipeline call) or json (one Submit call at a time for each client)." enum:"go,grpc,json" default:"go"`

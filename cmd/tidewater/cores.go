@@ -10,8 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 )
 
 type coresCommand struct {

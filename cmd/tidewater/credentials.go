@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // credentialsCommand has what a holder runs on its own machine.

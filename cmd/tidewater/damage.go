@@ -7,9 +7,9 @@ import (
 	"io"
 	"strings"
 
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // patientDisk is for reading a data folder, so that a fault which passes is not called damage.

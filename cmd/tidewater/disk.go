@@ -10,13 +10,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -63,8 +63,8 @@ func interruptible(ctx context.Context, work func() (store.Report, error)) error
 }
 
 func printReport(w io.Writer, r store.Report) {
-	if fmt.Fprintf(w, "log of    %v\n", r.Identity); r.Charter.Stage == record.Founded {
-		fmt.Fprintf(w, "epoch     %d\n", r.Charter.Epoch.Number)
+	if fmt.Fprintf(w, "log of    %v\n", r.Identity); r.Bootstrap.Stage == record.Founded {
+		fmt.Fprintf(w, "epoch     %d\n", r.Bootstrap.Epoch.Number)
 	} else {
 		fmt.Fprintln(w, "epoch     none yet; 'tidewater found' sets it")
 	}
@@ -83,7 +83,7 @@ func printReport(w io.Writer, r store.Report) {
 		fmt.Fprintln(w, "ends      at an unknown time: v0.1.0 stored none")
 	}
 	for _, s := range r.Snapshots {
-		fmt.Fprintf(w, "snapshot  at index %d, %d bytes, in %s\n", s.Index, s.Size, facts.LineName(s.Application))
+		fmt.Fprintf(w, "snapshot  at index %d, %d bytes, in %s\n", s.Index, s.Size, metadata.LineName(s.Application))
 	}
 	fmt.Fprintf(w, "size      %.1f MB\n", float64(r.Bytes)/1e6)
 	if r.Torn {

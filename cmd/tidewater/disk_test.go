@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
@@ -40,7 +40,7 @@ func TestOfflineCommands(t *testing.T) {
 	expect(store.ErrNotEmpty, "format", "--data-dir", data, "--credentials", core)
 	log, _, err := store.Open(store.Config{Dir: data, MarkDir: filepath.Join(t.TempDir(), "marks"), Identity: store.Identity{Cluster: ours.Core(0).Cluster(), Cores: 3}})
 	equal(t, "the error of opening", err, nil)
-	equal(t, "that of founding", errors.Join(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70}}), log.NoteReach(), log.Close()), nil)
+	equal(t, "that of founding", errors.Join(log.SetBootstrap(record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: 70}}), log.NoteReach(), log.Close()), nil)
 	expect(nil, "backup", "--data-dir", data, "--to", backup)
 	expect(store.ErrIdentity, "restore", "--from", backup, "--data-dir", restored, "--credentials", stranger)
 	expect(nil, "restore", "--from", backup, "--data-dir", restored, "--credentials", core, "--epoch", "2")

@@ -16,8 +16,8 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/node"
 )
 
 var largeCommand = []*v1.Command{{Index: 1, Data: []byte("large")}}

@@ -14,10 +14,10 @@ import (
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
-	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/server/rpc"
 )
 
 // slowUploads is a core to which a command takes longer than the examples allow an ordinary call.

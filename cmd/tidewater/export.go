@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"os"
 
+	"tidewater.example/tidewater/internal/apps/commands"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/storage/archive"
-	"tidewater.example/tidewater/internal/storage/archive/commands"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -96,7 +96,7 @@ func (c *exportCommand) exportFolder(ctx context.Context, q archive.Query, visit
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	visits, ended := make(chan func() error, 4), make(chan error, 1)
-	go func() { // It reads and unpacks while earlier blocks are printed.
+	go func() { // It reads and decompresses while earlier blocks are printed.
 		defer close(visits)
 		ended <- store.Export(patientDisk(), c.DataDir, max(q.From, 1), func(epoch stream.Epoch, block stream.Block) error {
 			if q.Selects(block.Header) {
@@ -139,7 +139,7 @@ func (c *exportCommand) exportArchive(ctx context.Context, q archive.Query,
 	}
 	for block, err := range committed.Read(ctx, q) {
 		if err == nil {
-			err = visit(h.Charter.Epoch, block)
+			err = visit(h.Bootstrap.Epoch, block)
 		}
 		if err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/loopback"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/server/node"
 )
 
 // format2Epoch is the epoch in testdata/format-2.
@@ -29,7 +29,7 @@ func serveReleased(t *testing.T, dir, data string) (cores []string, as func(hold
 	as = func(holder string, args ...string) []string {
 		return append(args, "--credentials", devcluster.CredentialsFile(dir, holder), "--cores", cores[0])
 	}
-	if server.Offer().Charter.Waits() {
+	if server.Offer().Bootstrap.Waits() {
 		succeeds(t, "", as(devcluster.Operator, "found", "--authority", dir)...)
 	}
 	return cores, as, func() {

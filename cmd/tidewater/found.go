@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/admin"
 )
 
 const foundNext = "next      once all cores have been started, run this on the admin machine: tidewater found"

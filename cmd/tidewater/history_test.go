@@ -14,10 +14,10 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/loopback"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/server/node"
 )
 
 // site is three cores and a receiver, whose operator makes mistakes.

@@ -11,12 +11,12 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
-	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/server/rpc"
 )
 
 func TestNodeClientTakesNoAcknowledgmentFromAReceiver(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // authorityFlag names the folder of a cluster's authority.

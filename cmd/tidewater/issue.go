@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 )
 
 const maxIssuedAtOnce = 100_000

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 )
 
 func TestANodeIsInTheZoneOfItsCredentials(t *testing.T) {

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/lab"
 	"tidewater.example/tidewater/internal/rigs/lab/hosts"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/rigs/lab/worker"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 type labCommand struct {

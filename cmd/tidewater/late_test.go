@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 

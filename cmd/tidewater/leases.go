@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/tidewater/internal/client/leaseapi"
+	"tidewater.example/tidewater/internal/apps/leaseapi"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/receiver"
 )

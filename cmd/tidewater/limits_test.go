@@ -23,10 +23,10 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/dispatch"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
-	"tidewater.example/tidewater/internal/server/node"
 )
 
 // caller is an operator of a running cluster, who calls one node.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 )
 
 func TestARenewalAfterAnUnusedSpareFitsTheRunningCore(t *testing.T) {

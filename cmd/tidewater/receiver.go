@@ -7,10 +7,10 @@ import (
 	"os"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/dissemination/relay"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/server/receiver"
+	"tidewater.example/tidewater/internal/server/relay"
 )
 
 // nodeFlags are what any node needs.

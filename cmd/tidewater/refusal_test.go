@@ -6,8 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/operator/admin"
 )
 
 func TestATrimIsCalledRefusedOnlyIfNoCoreMayHaveMadeIt(t *testing.T) {

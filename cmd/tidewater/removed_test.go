@@ -21,7 +21,7 @@ func TestRevocationsLastThroughARestore(t *testing.T) {
 	// Now only the core's file of format 2 knows of stolen.
 	equal(t, "the error of removing", os.Remove(filepath.Join(dir, "revocations.pem")), nil)
 	revoke := []string{"revoke", "--authority", dir, "App"}
-	for i := range 300 { // More than fit one motion, with names of the greatest length.
+	for i := range 300 { // More than fit one metadata change, with names of the greatest length.
 		revoke = append(revoke, fmt.Sprintf("%s-%03d", strings.Repeat("d", 59), i))
 	}
 	_, as, stop := serveReleased(t, dir, data)

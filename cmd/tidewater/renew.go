@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 )
 
 type renewCommand struct {

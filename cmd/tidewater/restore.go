@@ -8,14 +8,14 @@ import (
 	"os"
 	"time"
 
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/s3"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 var errOtherEpoch = errors.New("only an archive has the history that --of-epoch names")
@@ -104,7 +104,7 @@ func (c *restoreCommand) open(
 	if err != nil {
 		return nil, nil, err
 	}
-	epoch := max(source.Report.Charter.Epoch.Number, source.Report.Last.Branch.Number)
+	epoch := max(source.Report.Bootstrap.Epoch.Number, source.Report.Last.Branch.Number)
 	if c.OfEpoch != 0 && c.OfEpoch != epoch {
 		source.Close()
 		return nil, nil, fmt.Errorf("%s is of epoch %d, and %w", location, epoch, errOtherEpoch)

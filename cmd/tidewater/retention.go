@@ -25,8 +25,8 @@ func (f retentionFlags) Validate() error {
 	if f.RetainAge < 0 {
 		return errors.New("--retain-age cannot be negative")
 	}
-	if f.RetainAge > 0 && time.Duration(f.RetainAge) < stream.Promise {
-		return fmt.Errorf("--retain-age would keep commands for only %v, and their delivery may take %v", f.RetainAge, stream.Promise)
+	if f.RetainAge > 0 && time.Duration(f.RetainAge) < stream.DeliveryDeadline {
+		return fmt.Errorf("--retain-age would keep commands for only %v, and their delivery may take %v", f.RetainAge, stream.DeliveryDeadline)
 	}
 	if f.RetainSize > 0 && f.RetainSize < 1e6 {
 		return fmt.Errorf("--retain-size would keep only %d bytes; give 1MB or more, with its unit", f.RetainSize)

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // snapshotFlags let tail put a snapshot in place of commands.

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"os"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 

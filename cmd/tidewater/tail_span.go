@@ -47,7 +47,7 @@ func (f spanFlags) checkSnapshot(ctx context.Context, source tidewater.Reader, s
 // start returns where to subscribe.
 func (c *tailCommand) start(ctx context.Context, source tidewater.Reader) (tidewater.Position, error) {
 	given := tidewater.Position{Index: c.From, Epoch: c.Epoch, Proof: c.Proof}
-	explain := time.AfterFunc(2*stream.Promise, func() {
+	explain := time.AfterFunc(2*stream.DeliveryDeadline, func() {
 		fmt.Fprintln(os.Stderr, "tidewater: still finding where to start, which needs a majority of the cores")
 	})
 	defer explain.Stop()

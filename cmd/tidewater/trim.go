@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/admin"
 )
 
 type trimCommand struct {

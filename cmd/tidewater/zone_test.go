@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 )
 
 func TestANodeTakesItsZoneFromTheFileOrTheFlag(t *testing.T) {

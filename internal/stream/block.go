@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 // MaxBodyBytes is the size of the largest block body.
@@ -103,6 +103,6 @@ type Block struct {
 	Header
 	// Body holds Count commands, and entries that only cores read. Nobody writes to it once the block exists.
 	Body []byte
-	// Runs are stretches of Body that this core happens to have packed. They only save work, and differ between cores.
-	Runs pack.Runs
+	// Runs are stretches of Body that this core happens to have compressed. They only save work, and differ between cores.
+	Runs compress.Runs
 }

@@ -2,7 +2,7 @@ package stream
 
 // A reader of some keys skips most blocks, and a signature for each would be half of its work. So the KeyList of a live
 // block has a link: the hash of the epoch, the header and the KeyList of the block before. One signature then vouches
-// for a run of skipped blocks. Nothing in a link depends on how a core packs, so the blocks of all signers make one chain.
+// for a run of skipped blocks. Nothing in a link depends on how a core compresses, so the blocks of all signers make one chain.
 
 import "tidewater.example/tidewater/internal/base/codec"
 

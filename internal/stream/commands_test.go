@@ -25,7 +25,7 @@ func TestCommandsHaveTheSenderBeforeThem(t *testing.T) {
 	body = stream.AppendCommand(body, 128, nil, nil)
 	body = stream.AppendSender(body, 8, "west", nil)
 	body = stream.AppendCommand(body, 1, []byte(long), []byte(long))
-	body = stream.AppendKind(body, stream.KindMotion, []byte("no command"))
+	body = stream.AppendKind(body, stream.KindMetaChange, []byte("no command"))
 	block := stream.Block{Header: stream.Header{Format: stream.Format5, Number: 1, FirstIndex: 4, Count: 3}, Body: body}
 
 	want := []string{"4 7/127 east depot/7=close", "5 7/128 east =", "6 8/1 west " + long + "=" + long}

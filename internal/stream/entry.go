@@ -18,8 +18,8 @@ const (
 	MaxKeyBytes = 255
 	// MaxEntryBytes is the size of the largest encoded entry.
 	MaxEntryBytes = MaxCommandBytes + MaxKeyBytes + 32
-	// Promise is the longest wait from commit to delivery.
-	Promise = 2 * time.Second
+	// DeliveryDeadline is the longest wait from commit to delivery.
+	DeliveryDeadline = 2 * time.Second
 )
 
 // ClientID names a registered client. The log hands out ids from 1.
@@ -40,8 +40,8 @@ const (
 	KindCommand
 	// KindSession opens a session.
 	KindSession
-	// KindMotion changes the facts.
-	KindMotion
+	// KindMetaChange changes the metadata.
+	KindMetaChange
 )
 
 // AppendKind appends an entry.

@@ -20,7 +20,7 @@ const (
 )
 
 // KeyList has the start of each key in a block, in order. A core signs it with the block. So a reader
-// of other keys can pass the block by without unpacking it, and can be shown that it misses nothing.
+// of other keys can pass the block by without decompressing it, and can be shown that it misses nothing.
 //
 //	the hash of a large block's skeleton, or nothing, as bytes
 //	the link to the block before, or nothing, as bytes

@@ -11,7 +11,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 func keyedBlock(dataBytes int, keys ...string) stream.Block {
@@ -77,11 +77,11 @@ func TestNoRelayCanChangeAKeyList(t *testing.T) {
 	layout := stream.Layout{Parts: block.Grain.PartsOf(len(block.Body))}
 	var row []byte
 	for part := range slices.Chunk(block.Body, block.Grain.PartBytes()) {
-		row = new(pack.Packer).Append(row, part, pack.Light)
+		row = new(compress.Compressor).Append(row, part, compress.Light)
 	}
 	_, plain := stream.Cut(signer, stream.Epoch{}, block, layout)
-	_, packed := stream.CutPacked(signer, stream.Epoch{}, block, layout, row)
-	for _, first := range []*stream.Piece{plain[0], packed[0]} {
+	_, compressed := stream.CutCompressed(signer, stream.Epoch{}, block, layout, row)
+	for _, first := range []*stream.Piece{plain[0], compressed[0]} {
 		for _, list := range []stream.KeyList{first.Keys, "", "\x00\x00\x00\x02x"} {
 			sent := *first
 			sent.Keys = list

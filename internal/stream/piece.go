@@ -24,14 +24,14 @@ type chainingValue = [8]uint32
 
 // Piece is a part of a signed block. Its Body is that part's bytes alone, as they travel.
 //
-//	the head of Signed | part | path: chaining values of 32 bytes | if packed, the plain body's hash |
+//	the head of Signed | part | path: chaining values of 32 bytes | if compressed, the plain body's hash |
 //	in part 0 of a block with keys, its KeyList as bytes | bytes, to the end
 type Piece struct {
 	Signed
 	Part int
 	// path has the sibling of each branch that holds the part, from the lowest up.
 	path []chainingValue
-	// plainBytes is set if it is Packed, and plainHash also by Claim.
+	// plainBytes is set if it is Compressed, and plainHash also by Claim.
 	plainHash  Hash
 	plainBytes int
 }
@@ -121,7 +121,7 @@ type Claim struct {
 // The piece keeps the hash, so it must not be shared yet.
 func (p *Piece) Claim() Claim {
 	body := p.bodyHash()
-	if !p.Packed() {
+	if !p.Compressed() {
 		p.plainHash = body
 	}
 	if p.Part == 0 && !p.hasTrueKeyList() {
@@ -142,7 +142,7 @@ func (p *Piece) AppendHead(b []byte) []byte {
 	for _, sibling := range p.path {
 		b = appendChainingValue(b, sibling)
 	}
-	if p.Packed() {
+	if p.Compressed() {
 		b = append(b, p.plainHash[:]...)
 	}
 	if p.carriesKeyList() {
@@ -162,14 +162,14 @@ func ReadPiece(r *codec.Reader) *Piece {
 	for i := range p.path {
 		p.path[i] = readChainingValue(r)
 	}
-	if p.Packed() {
+	if p.Compressed() {
 		copy(p.plainHash[:], r.Take(len(p.plainHash)))
 	}
 	if p.carriesKeyList() {
 		p.Keys = KeyList(r.Take(r.Int(MaxKeyListBytes)))
 	}
-	if p.Packed() {
-		p.readPacked(r)
+	if p.Compressed() {
+		p.readCompressed(r)
 	} else {
 		p.Body = r.Rest()
 	}
@@ -180,14 +180,14 @@ func ReadPiece(r *codec.Reader) *Piece {
 }
 
 // Join puts the checked pieces of a block together, in order, in buffer. It fails only if a core has
-// signed a part that does not unpack.
+// signed a part that does not decompress.
 func Join(buffer []byte, pieces ...*Piece) (_ *Signed, err error) {
 	whole := pieces[0].Signed
 	whole.Body = buffer[:0]
 	for _, p := range pieces {
 		whole.Body, err = p.appendPlain(whole.Body)
 		if err != nil {
-			return nil, fmt.Errorf("part %d of block %d is signed, and does not unpack: %w", p.Part, p.Number, err)
+			return nil, fmt.Errorf("part %d of block %d is signed, and does not decompress: %w", p.Part, p.Number, err)
 		}
 	}
 	return &whole, nil

@@ -25,7 +25,7 @@ func (t Time) UTC() time.Time {
 }
 
 // LeaseClock is the clock that leases run on, as of some slot. It is zero until a core
-// of format 3 has led. internal/agreement/paxos/lease.go says how it moves, and why that is safe.
+// of format 3 has led. internal/consensus/paxos/lease.go says how it moves, and why that is safe.
 type LeaseClock struct {
 	// Time starts from the stream's time, and then counts only time that has really passed.
 	Time Time

@@ -17,7 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -113,7 +113,7 @@ func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 	until := time.Now().Add(a.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, until.Add(roundLimit))
 	defer cancel()
-	finding, stopFinding := context.WithTimeout(ctx, max(a.Timeout, stream.Promise))
+	finding, stopFinding := context.WithTimeout(ctx, max(a.Timeout, stream.DeliveryDeadline))
 	defer stopFinding()
 	var firstEpoch uint64
 	for {

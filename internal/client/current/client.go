@@ -23,10 +23,10 @@ import (
 
 const (
 	// hedgeAfter is how long one node is given before all are asked.
-	hedgeAfter = stream.Promise / 8
-	retryAfter = stream.Promise / 16
+	hedgeAfter = stream.DeliveryDeadline / 8
+	retryAfter = stream.DeliveryDeadline / 16
 	// roundLimit outlasts a node's own wait for a majority.
-	roundLimit = 2 * stream.Promise
+	roundLimit = 2 * stream.DeliveryDeadline
 )
 
 var errNoCore = errors.New("no core is known yet")

@@ -1,5 +1,5 @@
 // Package current has both ends of the call for a read index, and the caller's end of await.
-// internal/agreement/paxos/read.go says why a read index is safe, and internal/operator/fleet/await.go why a yes is true.
+// internal/consensus/paxos/read.go says why a read index is safe, and internal/fleet/await.go why a yes is true.
 package current
 
 import (
@@ -12,8 +12,8 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -63,7 +63,7 @@ type service struct {
 func (s service) ReadIndex(
 	ctx context.Context, r *connect.Request[v1.ReadIndexRequest],
 ) (*connect.Response[v1.ReadIndexResponse], error) {
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	ctx, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline)
 	defer cancel()
 	if len(r.Msg.GetChallenge()) > maxChallengeBytes {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a challenge is at most %d bytes", maxChallengeBytes))

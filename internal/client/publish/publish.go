@@ -63,7 +63,7 @@ func (p Publisher) Publish(ctx context.Context, application string, next subscri
 		if subscribe.AboutCredentials(err) || connect.CodeOf(err) == connect.CodeResourceExhausted {
 			refusals++
 		}
-		if refusals == len(p.Cores) || !a.rewind() || wake.After(ctx, stream.Promise/20) != nil {
+		if refusals == len(p.Cores) || !a.rewind() || wake.After(ctx, stream.DeliveryDeadline/20) != nil {
 			return subscribe.Snapshot{}, fmt.Errorf("the snapshot is not known to be published; it is safe to try again: %w", errors.Join(ctx.Err(), last))
 		}
 		if p.Logger != nil && i < len(p.Cores) {
@@ -121,7 +121,7 @@ func (a *attempts) rewind() bool {
 
 func (a *attempts) try(ctx context.Context, core tidewaterv1connect.PublishServiceClient) (subscribe.Snapshot, error) {
 	request := &v1.PublishRequest{Application: a.application, Index: a.next.Index - 1, Epoch: a.next.Epoch, Proof: a.next.Proof}
-	checking, cancel := context.WithTimeout(ctx, 5*stream.Promise)
+	checking, cancel := context.WithTimeout(ctx, 5*stream.DeliveryDeadline)
 	defer cancel()
 	check := &v1.CheckRequest{Application: a.application, Index: request.GetIndex(), Epoch: request.GetEpoch(), Proof: request.GetProof()}
 	if _, err := core.Check(checking, connect.NewRequest(check)); err != nil {

@@ -3,7 +3,7 @@ package submit
 import (
 	"slices"
 
-	"tidewater.example/tidewater/internal/tune/route"
+	"tidewater.example/tidewater/internal/client/route"
 )
 
 // learnCores adds links to the cores that one has told of. A link that was learned earlier, and

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 )
 
 const sameInput = "give it the same input from its start, or use another name"

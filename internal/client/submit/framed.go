@@ -13,7 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -21,7 +21,7 @@ import (
 const MaxMessageBytes = 2 << 20
 
 // dialTimeout is long because a handshake takes three round trips.
-const dialTimeout = 2 * stream.Promise
+const dialTimeout = 2 * stream.DeliveryDeadline
 
 // buffers is shared, so that an idle connection holds no memory.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}

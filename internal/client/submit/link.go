@@ -8,14 +8,14 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/route"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/tune/route"
 )
 
 // The pause between attempts to connect doubles from the first to the last.
 const (
-	firstRedial = stream.Promise / 100
-	lastRedial  = stream.Promise / 4
+	firstRedial = stream.DeliveryDeadline / 100
+	lastRedial  = stream.DeliveryDeadline / 4
 )
 
 var errSilent = errors.New("it stopped answering")

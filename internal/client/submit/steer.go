@@ -10,8 +10,8 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/client/route"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/tune/route"
 )
 
 // Everything in this file but tick and handle runs with Client.mu held.
@@ -95,7 +95,7 @@ func (c *Client) askAnyway(now time.Duration) time.Duration {
 		return math.MaxInt64
 	}
 	if now >= c.askAt {
-		c.askAt = now + stream.Promise/4
+		c.askAt = now + stream.DeliveryDeadline/4
 		refusing := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.state != route.Refusing })
 		if len(refusing) > 0 {
 			l := refusing[rand.IntN(len(refusing))]

@@ -12,7 +12,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/history"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -119,7 +119,7 @@ func (c *remoteCursor) present(ctx context.Context) (_ history.Present, answered
 	if c.ReadPresent == nil {
 		return history.Present{}, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	ctx, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline)
 	defer cancel()
 	present, err := c.ReadPresent(ctx)
 	return present, err == nil

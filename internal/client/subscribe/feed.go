@@ -8,16 +8,16 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
 	// Word of skipped blocks is gathered for skipsEvery, or up to skipsBytes, since each response wakes the caller.
-	skipsEvery = stream.Promise / 20
+	skipsEvery = stream.DeliveryDeadline / 20
 	skipsBytes = 64 << 10
 	// skipsInHaste takes the place of skipsEvery while a current read may be waiting.
-	skipsInHaste = stream.Promise / 1000
+	skipsInHaste = stream.DeliveryDeadline / 1000
 )
 
 // feed is a node's end of one Subscribe call.

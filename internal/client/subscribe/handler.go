@@ -14,15 +14,15 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
 	// keepalive is the longest silence on a healthy subscription.
-	keepalive = stream.Promise / 4
+	keepalive = stream.DeliveryDeadline / 4
 	// A response is closed at either bound, so that a reader who stops reading
 	// pins little memory.
 	responseCommands = 1024
@@ -176,7 +176,7 @@ func (p *page) reset() {
 	p.commands, p.bytes = p.commands[:0], 0
 }
 
-// readPage waits up to stream.Promise for a first command, and adds those that
+// readPage waits up to stream.DeliveryDeadline for a first command, and adds those that
 // follow without a pause. Once it has skipped one of another key, it waits for skipsEvery at most.
 func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadRequest], subscription *Subscription,
 ) (*connect.Response[v1.ReadResponse], error) {
@@ -192,7 +192,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 	res := &v1.ReadResponse{Epoch: req.Msg.GetEpoch(), Proof: req.Msg.GetProof()}
 	first := subscription.at.Index
 	next := first
-	wait, cancel := context.WithTimeout(ctx, stream.Promise)
+	wait, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline)
 	defer cancel()
 	for !p.full() {
 		run, err := subscription.Next(wait)
@@ -223,7 +223,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 		wasEmpty := len(p.commands) == 0
 		next = p.keep(run)
 		if wasEmpty && len(p.commands) > 0 {
-			more, cancel := context.WithTimeout(wait, stream.Promise/100)
+			more, cancel := context.WithTimeout(wait, stream.DeliveryDeadline/100)
 			defer cancel()
 			wait = more
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // hearsayPatience is how long a node that is out of touch, or slow to answer, is waited for, as it may yet serve.
-const hearsayPatience = 30 * stream.Promise
+const hearsayPatience = 30 * stream.DeliveryDeadline
 
 // hearsay is what receivers have said to end a subscription. It may be old, and it makes an
 // application skip commands or undo them. So it counts only once no other node has served in its place.

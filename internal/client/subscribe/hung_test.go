@@ -11,8 +11,8 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -44,7 +44,7 @@ func TestAHungNodeHoldsUpNoQuestionAboutSnapshots(t *testing.T) {
 		for range 3 { // each call begins at another node
 			began := time.Now()
 			ways[0].hang(time.Minute)
-			if line, _, err := remote.Line(t.Context(), "locks"); err != nil || len(line) != 1 || time.Since(began) > stream.Promise {
+			if line, _, err := remote.Line(t.Context(), "locks"); err != nil || len(line) != 1 || time.Since(began) > stream.DeliveryDeadline {
 				t.Errorf("got %v after %v: %v", line, time.Since(began), err)
 			}
 			time.Sleep(2 * time.Minute)
@@ -60,7 +60,7 @@ func TestASecondSubscriptionBeginsWhereTheFirstIsServed(t *testing.T) {
 		remote, ways := remoteOf(t, cluster, core, healthy, healthy, healthy)
 		ways[0].hang(time.Minute)
 		ways[1].hang(time.Minute)
-		for _, patience := range []time.Duration{2 * stream.Promise, stream.Promise / 4} {
+		for _, patience := range []time.Duration{2 * stream.DeliveryDeadline, stream.DeliveryDeadline / 4} {
 			began := time.Now()
 			s, err := subscribe.Open(remote, subscribe.Position{})
 			if err != nil {

@@ -10,10 +10,10 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -22,10 +22,10 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/server/node"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -182,11 +182,11 @@ func TestEveryHangOfANodeCostsLessThanThePromise(t *testing.T) {
 		network, next := overLines(t, 1e8, 100)
 		for _, address := range []string{"a:1", "b:1", "a:1", "b:1"} {
 			for range 500 {
-				next(stream.Promise * 6 / 10)
+				next(stream.DeliveryDeadline * 6 / 10)
 			}
 			network[address].hang(5 * time.Second)
 		}
-		next(stream.Promise * 6 / 10)
+		next(stream.DeliveryDeadline * 6 / 10)
 	})
 }
 
@@ -214,7 +214,7 @@ func TestADeadNodeDoesNotDelayTheEndOfAnOutage(t *testing.T) {
 				return subscribe.Handler{Source: source, Stale: source.stale}
 			})
 			network["b:1"].hang(time.Minute)
-			next(lasts + stream.Promise)
+			next(lasts + stream.DeliveryDeadline)
 		})
 	}
 }

@@ -11,12 +11,12 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/history"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // locateWait frees the calls of a caller that set no deadline.
-const locateWait = 30 * stream.Promise
+const locateWait = 30 * stream.DeliveryDeadline
 
 // Locate returns the index of the first command whose time is not before since, or else end. All before end must
 // exist. It bisects by reading blocks, so it trusts a source no further than a subscription does.

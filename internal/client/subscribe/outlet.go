@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 const (

@@ -48,7 +48,7 @@ func TestARestoreDuringTheSearchForAProofIsToldExactly(t *testing.T) {
 			if c.before > 0 {
 				depot.restore(c.before)
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), stream.Promise)
+			ctx, cancel := context.WithTimeout(t.Context(), stream.DeliveryDeadline)
 			defer cancel()
 			if _, err := s.Next(ctx); !errors.Is(err, context.DeadlineExceeded) {
 				t.Fatalf("%+v: the search ended at once: %v", c, err)

@@ -11,12 +11,12 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // PollerPause is how long a node keeps up its work for a caller of Read, who may take 5 s to call again.
-const PollerPause = 3 * stream.Promise
+const PollerPause = 3 * stream.DeliveryDeadline
 
 // parking is a node's parked subscriptions. Each keeps its holder's place, which bounds their number.
 type parking struct {

@@ -3,7 +3,7 @@ package subscribe
 import (
 	"sync"
 
-	"tidewater.example/tidewater/internal/server/quota"
+	"tidewater.example/tidewater/internal/network/quota"
 )
 
 // Places bounds the readers of a node, as quota.Calls does, so that no holder can shut the others out.

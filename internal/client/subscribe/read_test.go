@@ -19,7 +19,7 @@ func serveThin(t *testing.T, depot *thinDepot) tidewaterv1connect.SubscribeServi
 	began := time.Now()
 	return serve(t, subscribe.Handler{
 		Source: depot, End: func() uint64 { return 10 },
-		Stalled: func(uint64) bool { return time.Since(began) > stream.Promise*5/4 },
+		Stalled: func(uint64) bool { return time.Since(began) > stream.DeliveryDeadline*5/4 },
 	})
 }
 
@@ -49,7 +49,7 @@ func TestAPollerThatPausesGetsABlockThatOutlastsItsCalls(t *testing.T) {
 		var commands []*v1.Command
 		for calls := 0; calls < 4 && commands == nil; calls++ {
 			began := time.Now()
-			if commands = readPage(t, api, request).GetCommands(); time.Since(began) > 2*stream.Promise {
+			if commands = readPage(t, api, request).GetCommands(); time.Since(began) > 2*stream.DeliveryDeadline {
 				t.Errorf("a call got no answer for %v", time.Since(began))
 			}
 			time.Sleep(5 * time.Second)

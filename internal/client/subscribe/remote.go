@@ -349,7 +349,7 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 		return nil
 	}
 	select { // every node has failed
-	case <-time.After(min(time.Duration(c.failures)*stream.Promise/100, stream.Promise/4)):
+	case <-time.After(min(time.Duration(c.failures)*stream.DeliveryDeadline/100, stream.DeliveryDeadline/4)):
 	case <-ctx.Done():
 	case <-c.Life.Done():
 	}
@@ -367,7 +367,7 @@ func lastingCause(failure error) error {
 }
 
 // fullPatience outlasts the 30 s for which a node keeps the place of a reader that has vanished.
-const fullPatience = 20 * stream.Promise
+const fullPatience = 20 * stream.DeliveryDeadline
 
 // staysFull notes a failure, and reports whether every node has had no room for fullPatience.
 func (c *remoteCursor) staysFull(failure error) bool {

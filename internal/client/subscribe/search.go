@@ -15,7 +15,7 @@ import (
 
 // searchPatience is how long a search follows a history that has gone idle short of the
 // reader's index. It is of use only if the clocks have gone back: else the first new block ends it.
-const searchPatience = 5 * stream.Promise
+const searchPatience = 5 * stream.DeliveryDeadline
 
 // errOvertaken ends a search whose history has given way to another.
 var errOvertaken = errors.New("the history has changed during the search")

@@ -53,7 +53,7 @@ func nth(line []Snapshot, place int) Snapshot {
 // Snapshots is a place to read snapshots from.
 type Snapshots interface {
 	// Line returns the snapshots that the cluster keeps of an application, newest first. stale says
-	// that no majority has confirmed them for stream.Promise, so that there may be others.
+	// that no majority has confirmed them for stream.DeliveryDeadline, so that there may be others.
 	Line(ctx context.Context, application string) (line []Snapshot, stale bool, err error)
 	// OpenChunks returns a cursor whose indexes are the numbers of one snapshot's
 	// chunks. It fails with a *TrimmedError if that snapshot is not to be had.
@@ -141,10 +141,10 @@ func (s *Subscription) UseSnapshots(from Snapshots, application string, use v1.S
 
 // OfferLapses is how long after a cut a node may still offer a snapshot: the time for a core to miss the others,
 // and then for a receiver to miss its ticks.
-const OfferLapses = 2 * stream.Promise
+const OfferLapses = 2 * stream.DeliveryDeadline
 
 // leapEvery is how often a reader that lags looks for a snapshot to leap to.
-const leapEvery = 5 * stream.Promise
+const leapEvery = 5 * stream.DeliveryDeadline
 
 // LeapBeyond has a subscription that uses the newest snapshot take it only if that spares it so many commands,
 // and look again whenever it lags.
@@ -156,7 +156,7 @@ func (s *Subscription) LeapBeyond(commands uint64) {
 
 // considerLeap follows each run. The clock only says when to look, and the indexes decide.
 func (l *loader) considerLeap(run Run) {
-	if l.beyond > 0 && run.Count > 0 && time.Since(l.choseAt) > leapEvery && time.Since(run.Time.UTC()) > stream.Promise {
+	if l.beyond > 0 && run.Count > 0 && time.Since(l.choseAt) > leapEvery && time.Since(run.Time.UTC()) > stream.DeliveryDeadline {
 		l.choosing, l.gap, l.gapEnd = true, nil, 0
 	}
 }
@@ -211,7 +211,7 @@ func (s *Subscription) nextOrChunk(ctx context.Context) (Run, error) {
 }
 
 // choose looks at the newest usable snapshot. Word of a trim may come before word of the snapshot
-// that allowed it, so it keeps looking until it has been in touch with the cores for stream.Promise.
+// that allowed it, so it keeps looking until it has been in touch with the cores for stream.DeliveryDeadline.
 func (l *loader) choose(ctx context.Context, at Position) error {
 	line, stale, err := l.from.Line(ctx, l.application)
 	if l.uninformed || stale {
@@ -227,8 +227,8 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 	if tooNear || newest.Epoch < at.Epoch || newest.Index+1 < l.gapEnd {
 		switch {
 		case l.gap == nil:
-		case time.Since(l.gapAt) <= stream.Promise:
-			return wake.After(ctx, stream.Promise/20)
+		case time.Since(l.gapAt) <= stream.DeliveryDeadline:
+			return wake.After(ctx, stream.DeliveryDeadline/20)
 		case isA[unconfirmed](l.gap): // the log is asked again
 			l.gap, l.gapEnd = nil, 0
 		default:
@@ -237,7 +237,7 @@ func (l *loader) choose(ctx context.Context, at Position) error {
 		newest = Snapshot{}
 	}
 	if stale && newest.Index > 0 { // it may have been withdrawn since
-		return wake.After(ctx, stream.Promise/20)
+		return wake.After(ctx, stream.DeliveryDeadline/20)
 	}
 	if l.choosing = false; newest != l.snapshot {
 		l.backlog.drop()
@@ -298,7 +298,7 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 	if isA[*TrimmedError](err) {
 		l.choosing, l.gapAt = true, time.Now()
 		l.misses++
-		return nil, wake.After(ctx, stream.Promise/20)
+		return nil, wake.After(ctx, stream.DeliveryDeadline/20)
 	}
 	if err == nil && *at == l.witnessed {
 		_, err = at.Admits(signed.Epoch, signed.Branch)

@@ -17,12 +17,12 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/wake"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // chunkWait is how long ReadSnapshot waits for a chunk.
-const chunkWait = 15 * stream.Promise
+const chunkWait = 15 * stream.DeliveryDeadline
 
 // chunks is the Source of snapshots' chunks.
 type chunks struct{ Snapshots }
@@ -77,7 +77,7 @@ func (h Handler) NewestSnapshot(ctx context.Context, req *connect.Request[v1.New
 	if err := stream.CheckApplication(req.Msg.GetApplication()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	wait, cancel := context.WithTimeout(ctx, stream.Promise)
+	wait, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline)
 	defer cancel()
 	line, stale, err := h.Snapshots.Line(wait, req.Msg.GetApplication())
 	if err != nil {
@@ -148,7 +148,7 @@ func (r *Remote) Line(ctx context.Context, application string) ([]Snapshot, bool
 		if answered {
 			return best, true, nil
 		}
-		_ = wake.After(ctx, stream.Promise/10) // the next round sees that ctx has ended
+		_ = wake.After(ctx, stream.DeliveryDeadline/10) // the next round sees that ctx has ended
 	}
 }
 
@@ -189,7 +189,7 @@ func (r *Remote) askEach(ctx context.Context, urls []string, application string)
 }
 
 func (r *Remote) askLine(ctx context.Context, url, application string) (line []Snapshot, stale bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*stream.Promise)
+	ctx, cancel := context.WithTimeout(ctx, 5*stream.DeliveryDeadline)
 	defer cancel()
 	defer context.AfterFunc(r.Life, cancel)()
 	ctx, watch := newWatch(ctx, r.Credentials)

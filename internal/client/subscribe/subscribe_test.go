@@ -13,13 +13,13 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/subscribe"
-	"tidewater.example/tidewater/internal/dissemination/relay/relaytest"
 	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/relay/relaytest"
 	"tidewater.example/tidewater/internal/stream"
 )
 

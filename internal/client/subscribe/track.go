@@ -12,8 +12,8 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/wake"
-	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -149,7 +149,7 @@ func (h Handler) date(ctx context.Context, reader *progress.Reader, holder strin
 		return
 	}
 	defer cursor.Close()
-	ctx, cancel := context.WithTimeout(ctx, stream.Promise)
+	ctx, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline)
 	defer cancel()
 	if block, err := cursor.Block(ctx, Position{Index: index}); err == nil {
 		reader.Date(block.Header)
@@ -214,7 +214,7 @@ func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes
 
 // reportPromptly also tells the preferred node of each move, since somebody may await it.
 func (r *reporter) reportPromptly(ctx context.Context) {
-	const rest = stream.Promise / 25
+	const rest = stream.DeliveryDeadline / 25
 	for wake.After(ctx, rest) == nil {
 		select {
 		case <-r.moved:
@@ -316,7 +316,7 @@ func (r *reporter) Close() {
 }
 
 func (r *reporter) reportLast(place int) {
-	ctx, cancel := context.WithTimeout(r.remote.Life, stream.Promise)
+	ctx, cancel := context.WithTimeout(r.remote.Life, stream.DeliveryDeadline)
 	defer cancel()
 	r.report(ctx, place)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	mostPatience = 16 * stream.Promise
+	mostPatience = 16 * stream.DeliveryDeadline
 	// SlowestBlock is how long the largest block takes at 56 kbit/s. After that, a
 	// busy line is busy with other things than the block that is waited for.
 	SlowestBlock = 5 * time.Minute
@@ -25,9 +25,9 @@ var errRevoked = errors.New("the certificate that it showed has been revoked")
 // leastPatience leaves half of the promised 2 s for going on at another node, if there is one.
 func (r *Remote) leastPatience() time.Duration {
 	if len(r.URLs) == 1 {
-		return 2 * stream.Promise
+		return 2 * stream.DeliveryDeadline
 	}
-	return stream.Promise / 2
+	return stream.DeliveryDeadline / 2
 }
 
 // watch follows the line that one call runs on. Any byte on it is a sign of

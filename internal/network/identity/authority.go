@@ -14,8 +14,8 @@ import (
 	"net/url"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 const (

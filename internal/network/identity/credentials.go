@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 

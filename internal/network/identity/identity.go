@@ -20,7 +20,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // Role decides what a holder of credentials may do.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 func check(t testing.TB, err error) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/url"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // Seat is where a core sits that was added to a running cluster. The authority's certificate

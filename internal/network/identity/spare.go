@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 const spareHost = "spare"

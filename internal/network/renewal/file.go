@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // File is the name of the renewals in a data folder. It has certificates in PEM, and is only ever replaced whole.

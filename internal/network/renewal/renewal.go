@@ -23,8 +23,8 @@ import (
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/quota"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/quota"
 )
 
 // Keeper is a node's part. It is safe for concurrent use.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/server/quota"
+	"tidewater.example/tidewater/internal/network/quota"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/quota"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/quota"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -72,14 +72,14 @@ func (k *Keeper) Learn(from identity.Peer, notice []byte) {
 // at about one time.
 func (k *Keeper) followCores(ctx context.Context) {
 	var retry <-chan time.Time
-	for pause := stream.Promise; ; pause = min(2*pause, time.Hour) {
+	for pause := stream.DeliveryDeadline; ; pause = min(2*pause, time.Hour) {
 		select {
 		case <-ctx.Done():
 		case <-retry:
 		case <-k.differs:
-			pause = stream.Promise
+			pause = stream.DeliveryDeadline
 		}
-		if ctx.Err() != nil || k.stocked.Load() && wake.After(ctx, stream.Promise) != nil {
+		if ctx.Err() != nil || k.stocked.Load() && wake.After(ctx, stream.DeliveryDeadline) != nil {
 			return
 		}
 		retry = nil
@@ -143,7 +143,7 @@ func (k *Keeper) passOn(ctx context.Context, q transport.RenewalQuery) error {
 	q.Hops++
 	for _, address := range k.shuffledSources() {
 		var found []identity.Certificate
-		asking, cancel := context.WithTimeout(ctx, 2*stream.Promise)
+		asking, cancel := context.WithTimeout(ctx, 2*stream.DeliveryDeadline)
 		found, err = k.endpoint.CallRenewals(asking, address, transport.RenewalCall{Find: &q})
 		cancel()
 		if err == nil {

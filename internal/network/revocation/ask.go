@@ -20,9 +20,9 @@ import (
 
 const (
 	// AskEvery is how often a caller asks.
-	AskEvery = 5 * stream.Promise
+	AskEvery = 5 * stream.DeliveryDeadline
 	// Patience is how long it waits for a second node's word, since only one may be in reach.
-	Patience = stream.Promise / 2
+	Patience = stream.DeliveryDeadline / 2
 )
 
 // Asker keeps the revocations of credentials up to date. It is safe for concurrent use.

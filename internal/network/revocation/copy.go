@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/tidewater/internal/base/bounded"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // Add adds revocations in PEM to those of a folder, from which no node runs. The

@@ -19,11 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/quota"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/quota"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // File is the name of the revocations in a data folder.

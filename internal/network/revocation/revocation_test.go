@@ -9,7 +9,7 @@ import (
 
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
-	"tidewater.example/tidewater/internal/server/quota"
+	"tidewater.example/tidewater/internal/network/quota"
 )
 
 func TestANoticeDoesNotWaitForTheDisk(t *testing.T) {

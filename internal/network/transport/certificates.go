@@ -124,7 +124,7 @@ func (e *Endpoint) RenewIfExpired(ctx context.Context, addr string) error {
 // certificate in its file and end, and the node would warn of that for a day.
 func (e *Endpoint) RenewIfDue(ctx context.Context, addr string) {
 	if self := e.Credentials.Self(); self.RenewalDue(time.Now()) && !self.Expired() && ctx.Value(hasteKey{}) == nil {
-		ctx, cancel := context.WithTimeout(ctx, stream.Promise/2)
+		ctx, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline/2)
 		defer cancel()
 		_ = e.FetchRenewal(ctx, addr, self) // the certificate still works
 	}

@@ -117,7 +117,7 @@ func (c *Conn) SendParcel(pacer *Pacer, shared Shared, parcel *Parcel, head, bul
 }
 
 // addParcel writes all of a frame that follows its header.
-func (p *packer) addParcel(below *wire, head []byte, parcel *Parcel) {
+func (p *compressor) addParcel(below *wire, head []byte, parcel *Parcel) {
 	parcel.fill()
 	binary.LittleEndian.PutUint32(p.header[:], uint32(len(parcel.plain)))
 	p.add(parcel.key[:], p.header[:], head)

@@ -18,7 +18,7 @@ import (
 const (
 	// askAllAfter is how long the system's resolver has to itself. It would wait 5 s for
 	// a silent name server before it asked the next, which no dial can afford.
-	askAllAfter = stream.Promise / 20
+	askAllAfter = stream.DeliveryDeadline / 20
 	// nameServers is the most that resolv.conf can list.
 	nameServers = 3
 	// nextAddressAfter is how long one of a host's addresses has to itself, as in RFC 8305.

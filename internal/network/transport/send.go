@@ -290,7 +290,7 @@ func retire(batch []frame) (bytes int) {
 func (c *Conn) write(batch []frame) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	p := packers.Get().(*packer)
+	p := compressors.Get().(*compressor)
 	p.to, p.err = c.out, nil
 	c.session.wire.cork()
 	for i := range batch {
@@ -311,16 +311,16 @@ func (c *Conn) write(batch []frame) error {
 	p.flush()
 	err := p.err
 	p.to = nil
-	packers.Put(p)
+	compressors.Put(p)
 	if flushErr := c.session.wire.uncork(); err == nil {
 		err = flushErr
 	}
 	return err
 }
 
-// packer cuts parts of any size into full TLS records. It copies only what is
+// compressor cuts parts of any size into full TLS records. It copies only what is
 // too short to fill one, and keeps its first error.
-type packer struct {
+type compressor struct {
 	to     io.Writer
 	err    error
 	header [headerBytes]byte
@@ -328,9 +328,9 @@ type packer struct {
 	record [recordBytes]byte
 }
 
-var packers = sync.Pool{New: func() any { return new(packer) }}
+var compressors = sync.Pool{New: func() any { return new(compressor) }}
 
-func (p *packer) add(parts ...[]byte) {
+func (p *compressor) add(parts ...[]byte) {
 	for _, part := range parts {
 		for len(part) > 0 {
 			n := len(part) - len(part)%recordBytes
@@ -347,12 +347,12 @@ func (p *packer) add(parts ...[]byte) {
 	}
 }
 
-func (p *packer) flush() {
+func (p *compressor) flush() {
 	p.write(p.record[:p.filled])
 	p.filled = 0
 }
 
-func (p *packer) write(b []byte) {
+func (p *compressor) write(b []byte) {
 	if p.err == nil && len(b) > 0 {
 		_, p.err = p.to.Write(b)
 	}

@@ -14,7 +14,7 @@ import (
 // deadAfter is the silence that ends a connection of an HTTPClient. A cancelled
 // call leaves its connection in the pool, so a caller that gave up on a silent
 // node would otherwise go back to the same dead connection.
-const deadAfter = 2 * stream.Promise
+const deadAfter = 2 * stream.DeliveryDeadline
 
 // watched is a connection that knows how long it has waited for a byte.
 type watched struct {

@@ -28,7 +28,7 @@ const (
 	stampBytes = 8
 	// offsets is how many different fillings there are.
 	offsets = 1 << 20
-	// dispatchCommands is so many that hardly two alike are packed together.
+	// dispatchCommands is so many that hardly two alike are compressed together.
 	dispatchCommands = 1 << 15
 	// maxWait is the longest wait for a connection or for the last answers.
 	maxWait = time.Minute
@@ -47,7 +47,7 @@ type Config struct {
 	Rate     float64
 	InFlight int
 	Bytes    int
-	// Dispatch sends dispatch commands, which pack to a quarter, in place of so many random Bytes.
+	// Dispatch sends dispatch commands, which compress to a quarter, in place of so many random Bytes.
 	Dispatch bool
 	// Warmup is checked but not timed.
 	Warmup, Duration time.Duration

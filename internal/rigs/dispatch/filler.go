@@ -13,7 +13,7 @@ func Text(bytes int) (text []byte) {
 	return text[:bytes]
 }
 
-// Noise returns bytes that do not pack, and have no line break. They are for tests that must fill a disk or a line.
+// Noise returns bytes that do not compress, and have no line break. They are for tests that must fill a disk or a line.
 func Noise(seed uint64, bytes int) []byte {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/agree"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/tune/agree"
 )
 
 // The settings of agreement.
@@ -71,10 +71,10 @@ func (p *AgreementPolicy) Plan(v *paxos.View) paxos.Plan {
 		plan.Pass, plan.Opinion.Ahead = p.random.IntN(2) == 0, p.random.IntN(2) == 0
 		plan.FeedRate = 1 << p.random.IntN(40) >> 1
 		plan.WindowBytes, plan.Opinion.Price[p.anyCore(v.All)] = 1<<p.random.IntN(30), time.Duration(p.random.Int64N(int64(time.Second)))
-		plan.Opinion.Heir, plan.Opinion.Fit, plan.Opinion.Complains = p.anyCore(v.All), p.random.IntN(2) == 0, p.random.IntN(2) == 0
+		plan.Opinion.Successor, plan.Opinion.Fit, plan.Opinion.Complains = p.anyCore(v.All), p.random.IntN(2) == 0, p.random.IntN(2) == 0
 	}
 	if whims, _ := p.Value(v.Now, whimsKnob); p.random.Float64() < whims*(v.Now-p.plannedAt).Seconds() {
-		plan.Nominate, plan.Opinion.Heir = true, p.anyCore(v.All)
+		plan.Nominate, plan.Opinion.Successor = true, p.anyCore(v.All)
 	}
 	p.plannedAt = v.Now
 	return plan

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 )
 
 func TestEveryNumberOfAGossipTuningCanBeForced(t *testing.T) {

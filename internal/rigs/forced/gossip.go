@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/dissemination/membership"
-	"tidewater.example/tidewater/internal/tune/spread"
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/gossip/membership"
+	"tidewater.example/tidewater/internal/gossip/spread"
 )
 
 // The settings of dissemination.

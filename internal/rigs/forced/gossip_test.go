@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/dissemination/membership"
+	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/gossip/membership"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -24,7 +24,7 @@ func TestTheRandomPolicyTakesEachChoiceOfGossipToBothEnds(t *testing.T) {
 		tuning := policy.Tune(view)
 		for choice, made := range map[string]bool{
 			"pulls at once":                   tuning.PullWait == 0,
-			"pulls too late":                  tuning.PullWait > stream.Promise,
+			"pulls too late":                  tuning.PullWait > stream.DeliveryDeadline,
 			"wants no child":                  tuning.Share == 0,
 			"wants more than it can carry":    tuning.Share > 10*tuning.Most,
 			"can carry more than it wants":    tuning.Most > 10*tuning.Share,

@@ -10,8 +10,8 @@ import (
 	"github.com/shirou/gopsutil/v4/disk"
 	"github.com/shirou/gopsutil/v4/mem"
 
-	"tidewater.example/tidewater/internal/dissemination/relay/spool"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
+	"tidewater.example/tidewater/internal/server/relay/spool"
 	"tidewater.example/tidewater/internal/storage/store"
 )
 

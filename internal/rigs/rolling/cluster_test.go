@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"

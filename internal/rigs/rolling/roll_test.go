@@ -66,8 +66,8 @@ func rollForwardAndBack(t *testing.T, u upgrade) {
 	gap, lag := l.finish()
 	t.Logf("%d commands; the longest gap between commits was %v, wait for a commit %v, and wait from there to a delivery %v",
 		len(l.acked), gap, l.longestWait, lag)
-	if *timedRate > 0 && (gap > maxCommitGap || lag > stream.Promise) {
-		t.Errorf("the limits are %v for a gap, and %v for a delivery", maxCommitGap, stream.Promise)
+	if *timedRate > 0 && (gap > maxCommitGap || lag > stream.DeliveryDeadline) {
+		t.Errorf("the limits are %v for a gap, and %v for a delivery", maxCommitGap, stream.DeliveryDeadline)
 	}
 	c.must(l.writer.Exited())
 	c.succeeds(c.newer, "archive", "--dir", c.Dir, "--to", c.archive())

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/client/remote"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -118,7 +118,7 @@ func TestAWaitingTrimOutlastsFinalize(t *testing.T) {
 		c := newCoreIn(t, stream.Format6)
 		objects, _ := c.archiveSix()
 		c.wishToTrim(4, true)
-		c.must(c.cores[0].Decide(c.ctx, facts.Finalize{Format: stream.Format7}))
+		c.must(c.cores[0].Decide(c.ctx, metadata.Finalize{Format: stream.Format7}))
 		c.must(c.wrongExpiry())
 		c.archiveOnce(objects)
 		c.awaitOldest(0, 4)
@@ -396,7 +396,7 @@ func TestATrimGoesByNoAnswerToAnEarlierWish(t *testing.T) {
 			_, err := c.remoteAs(identity.Operator).CancelTrim(c.ctx)
 			c.must(err)
 		},
-		"the retention's": func(c *cluster) { c.must(c.cores[0].Decide(c.ctx, facts.Expire{Before: 4})) },
+		"the retention's": func(c *cluster) { c.must(c.cores[0].Decide(c.ctx, metadata.Expire{Before: 4})) },
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			c := newCoreIn(t, stream.Format6)
@@ -419,7 +419,7 @@ func TestNoTrimIsMadeOnceItIsSaidToBeCalledOff(t *testing.T) {
 		for before := uint64(2); before < 22; before++ {
 			c.wishToTrim(before, true)
 			c.archiveOnce(objects)
-			time.Sleep(time.Duration(before-2) * stream.Promise / 160) // This sweeps one round of the cores' chores.
+			time.Sleep(time.Duration(before-2) * stream.DeliveryDeadline / 160) // This sweeps one round of the cores' chores.
 			calledOff, err := operator.CancelTrim(c.ctx)
 			c.must(err)
 			time.Sleep(5 * time.Second)

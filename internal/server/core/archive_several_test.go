@@ -11,13 +11,13 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/client/remote"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -31,7 +31,7 @@ func (c *cluster) registerSeveral(names ...string) several {
 		id := strings.Repeat(strings.ToUpper(name), 26)
 		stores[name] = new(archivetest.Store)
 		stores[name].SetObjects(map[string][]byte{"archive": []byte("tidewater archive " + id + "\n")})
-		c.must(c.cores[0].Decide(c.ctx, facts.RegisterArchive{Name: name, ID: id, Location: "/" + name}))
+		c.must(c.cores[0].Decide(c.ctx, metadata.RegisterArchive{Name: name, ID: id, Location: "/" + name}))
 		c.must(c.archiveAt(name, false, stores[name]))
 	}
 	return stores
@@ -99,7 +99,7 @@ func TestASlowLookDoesNotReviveAnOldOneAtAnotherArchive(t *testing.T) {
 	forEachWish(t, []string{"a", "b"}, func(c *cluster, stores several) {
 		defer c.follow(c.writerAmong(stores, "a"))()
 		time.Sleep(10 * time.Second)
-		wakesAt := time.Now().Add(facts.LookLife + 5*time.Second)
+		wakesAt := time.Now().Add(metadata.LookLife + 5*time.Second)
 		stores["a"].Before(func(string, string) error { time.Sleep(time.Until(wakesAt)); return nil })
 		c.archiveAmong(stores, "b")
 		whole := stores["b"].Objects()
@@ -157,13 +157,13 @@ func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
 		c, stores := newCoreWithSeveral(t, "a", "b")
 		c.outliveRetention()
 		began := time.Now() // on the virtual clock
-		wakesAt := began.Add(facts.LookLife + 5*time.Second)
+		wakesAt := began.Add(metadata.LookLife + 5*time.Second)
 		stores["b"].Before(func(string, string) error { time.Sleep(time.Until(wakesAt)); return nil })
 		c.archiveAmong(stores, "a", "b")
 		if !time.Now().Before(wakesAt) {
 			t.Error("the writer waits for as long as the other store hangs")
 		}
-		if took := time.Since(began); took > facts.LookLife/2 {
+		if took := time.Since(began); took > metadata.LookLife/2 {
 			failure = fmt.Errorf("the writer has waited %v for the other store", took)
 		}
 		time.Sleep(time.Until(wakesAt))
@@ -183,11 +183,11 @@ func TestOneOfSeveralArchivesMovesAndFinalizeWaitsForTheOthersRelease(t *testing
 		}
 		delete(stores, "a")
 		for name := range stores {
-			if c.cores[0].Decide(c.ctx, facts.Finalize{Format: stream.Format7}) == nil {
+			if c.cores[0].Decide(c.ctx, metadata.Finalize{Format: stream.Format7}) == nil {
 				t.Fatal("format 7 is in force beside several archives")
 			}
 			c.must(c.remoteAs(identity.Operator).Release(c.ctx, name))
 		}
-		c.must(c.cores[0].Decide(c.ctx, facts.Finalize{Format: stream.Format7}))
+		c.must(c.cores[0].Decide(c.ctx, metadata.Finalize{Format: stream.Format7}))
 	})
 }

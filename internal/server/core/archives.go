@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 
-	"tidewater.example/tidewater/internal/storage/archive/service"
+	"tidewater.example/tidewater/internal/server/archives"
 )
 
 // mountArchives returns a job for the core to run.
 func (c *Core) mountArchives() func(context.Context) {
-	return service.Mount(service.Core{
-		Node: c.node, Log: c.history, Pacer: &c.history.pacer, Facts: c.storedFacts, Decide: c.decide,
+	return archives.Mount(archives.Core{
+		Node: c.node, Log: c.history, Pacer: &c.history.pacer, Metadata: c.storedMetadata, Decide: c.decide,
 		Announce: c.relay.SetArchive, HasSnapshot: c.keeper.Has, Filling: c.filling, Clear: c.keeper.Clear,
 		Addresses: func() []string { return c.seats.Load().Public() },
 		Standing: func() (string, error) {

@@ -16,18 +16,18 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/client/remote"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/server/snapshot"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
 	"tidewater.example/tidewater/internal/storage/restore"
-	"tidewater.example/tidewater/internal/storage/snapshot"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 func (c *cluster) remoteAs(role identity.Role) *remote.Cluster {
@@ -676,8 +676,8 @@ func TestARegisteredArchiveGetsSnapshotsThatAreTakenAwayWhileNoWriterRuns(t *tes
 		c := newCluster(t, 1)
 		objects := c.publishPastAnArchive()
 		application := c.cores[0].Status().GetSnapshotLines()[0].GetApplication()
-		c.must(c.cores[0].Decide(c.ctx, facts.Withdraw{Application: application, Index: 5}))
-		c.must(c.cores[0].Decide(c.ctx, facts.Retire{Application: application}))
+		c.must(c.cores[0].Decide(c.ctx, metadata.Withdraw{Application: application, Index: 5}))
+		c.must(c.cores[0].Decide(c.ctx, metadata.Retire{Application: application}))
 		c.wantSnapshotFilesSoon(5)
 		c.archiveOnce(objects)
 		if stored := c.checkArchive(objects, 1).Epochs[0].Snapshots; len(stored) != 5 {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
@@ -35,7 +35,7 @@ func TestARegionOutlastsAPowerCutWhileAnotherCoresDiskHangs(t *testing.T) {
 		c.check(0, 1)
 
 		syncs.Open()
-		c.await(0, "the core is back", func(s *v1.NodeStatus) bool { return s.GetAgreement().GetCores()[6].GetRole() == string(facts.Voter) })
+		c.await(0, "the core is back", func(s *v1.NodeStatus) bool { return s.GetAgreement().GetCores()[6].GetRole() == string(metadata.Voter) })
 		c.check(6, 1)
 	})
 }
@@ -47,7 +47,7 @@ func testACoreThatWasSetAsideStandsInForARegion(t *testing.T) {
 	var region []int
 	c.await(0, "a region is covered", func(s *v1.NodeStatus) bool {
 		for i, core := range s.GetAgreement().GetCores() {
-			if core.GetRole() == string(facts.Covered) {
+			if core.GetRole() == string(metadata.Covered) {
 				region = append(region, i)
 			}
 		}

@@ -134,7 +134,7 @@ func TestAwaitCountsADepotInItsNewZoneAtOnce(t *testing.T) {
 		time.Sleep(enrolment)
 		c.must(moved.Close())
 		c.submit(client, 1, 10)
-		c.startDepot("other", "") // After this motion the core rests.
+		c.startDepot("other", "") // After this metadata change the core rests.
 		time.Sleep(100 * time.Millisecond)
 		c.startDepot("moved", "west")
 		time.Sleep(100 * time.Millisecond)

@@ -15,8 +15,8 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
@@ -322,7 +322,7 @@ func TestADepotWithoutRoomForAWorkerPreventsAYes(t *testing.T) {
 			return c.operator().ChangeRoster(c.ctx, c.addresses, &v1.ChangeRosterRequest{Expect: names})[0].Err
 		}
 		var jobs []string
-		for i := range facts.MaxSubscriptions {
+		for i := range metadata.MaxSubscriptions {
 			jobs = append(jobs, fmt.Sprint("depot/job-", i))
 		}
 		c.must(expect(jobs...))

@@ -13,17 +13,17 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/client/publish"
+	"tidewater.example/tidewater/internal/client/remote"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/node/health"
 	"tidewater.example/tidewater/internal/rigs/dispatch"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
-	"tidewater.example/tidewater/internal/storage/archive/remote"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -48,7 +48,7 @@ func withBacklog(t *testing.T, megabytes int, meanwhile func(*cluster)) *cluster
 	c.stop(2)
 	meanwhile(c)
 	c.submit(client, 20*megabytes, 50_000)
-	time.Sleep(stream.Promise / 2)
+	time.Sleep(stream.DeliveryDeadline / 2)
 	c.start(2)
 	return c
 }
@@ -91,7 +91,7 @@ func TestARepeatWaitsForABlockThatAnotherCoreHas(t *testing.T) {
 			return answer.Msg
 		}
 		c, fill := withHole(t, func(c *cluster) { first = submit(c, 1) })
-		time.AfterFunc(20*stream.Promise, fill)
+		time.AfterFunc(20*stream.DeliveryDeadline, fill)
 		if again := submit(c, 2); again.GetIndex() != first.GetIndex() {
 			t.Errorf("a repeat of command %d got the index %d", first.GetIndex(), again.GetIndex())
 		}
@@ -117,7 +117,7 @@ func TestACoreIsNotCountedAsVotingWhileItCatchesUp(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := withBacklog(t, 40, nothing)
 		votes := func(s *v1.NodeStatus) bool { return health.Votes(s.GetAgreement()) }
-		time.Sleep(stream.Promise / 2)
+		time.Sleep(stream.DeliveryDeadline / 2)
 		if votes(c.cores[2].Status()) {
 			t.Error("it counts while the others commit")
 		}
@@ -141,13 +141,13 @@ func TestNothingHoldsBackTheBacklogOfACoreThatCommitsWaitFor(t *testing.T) {
 		c.awaitStored(2)
 		c.stop(2)
 		c.submit(client, 400, 50_000)
-		time.Sleep(stream.Promise / 2)
+		time.Sleep(stream.DeliveryDeadline / 2)
 		c.stop(1)
 		c.stop(0) // It would else send slots from its memory, which no limit holds back.
 		c.start(0)
 		c.start(2)
 		began := time.Now()
-		if c.submit(c.dial(), 1, 1); time.Since(began) > stream.Promise {
+		if c.submit(c.dial(), 1, 1); time.Since(began) > stream.DeliveryDeadline {
 			t.Errorf("on a wide link, 20 MB held up a commit for %v", time.Since(began))
 		}
 	})
@@ -158,9 +158,9 @@ func TestACoreThatCommitsWaitForHoldsBackNoSnapshotOnAnotherLine(t *testing.T) {
 		state := dispatch.Noise(1, 10_000_000)
 		c := withBacklog(t, 40, func(c *cluster) { c.publish(c.dial(), 1, state) })
 		c.stop(1)
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		began := time.Now()
-		if c.wantSnapshot(c.addresses[0], 1, state); time.Since(began) > stream.Promise {
+		if c.wantSnapshot(c.addresses[0], 1, state); time.Since(began) > stream.DeliveryDeadline {
 			t.Errorf("on a wide link, 10 MB took %v", time.Since(began))
 		}
 		if c.cores[2].Status().GetLastIndex() == c.cores[0].Status().GetLastIndex() {
@@ -190,7 +190,7 @@ func TestAnArchiveGivesUpNoCommandThatAnotherCoreHas(t *testing.T) {
 			t.Errorf("it gives up %+v, since %v", gap, why)
 			return nil
 		}
-		time.AfterFunc(2*stream.Promise, fill)
+		time.AfterFunc(2*stream.DeliveryDeadline, fill)
 		_, err := writer.Once(c.ctx)
 		c.must(err)
 	})

@@ -3,8 +3,8 @@ package core
 import (
 	"context"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -27,11 +27,11 @@ func (c *Core) answerBackups(ctx context.Context) {
 }
 
 func (c *Core) storeBarrier(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*stream.Promise)
+	ctx, cancel := context.WithTimeout(ctx, 2*stream.DeliveryDeadline)
 	defer cancel()
-	if err := c.decide(ctx, facts.Barrier{}); err != nil {
+	if err := c.decide(ctx, metadata.Barrier{}); err != nil {
 		return err
 	}
-	_, _, err := c.storedFacts(ctx)
+	_, _, err := c.storedMetadata(ctx)
 	return err
 }

@@ -29,7 +29,7 @@ func TestCoreWhoseDiskHangsDoesNotProveItsLogCurrent(t *testing.T) {
 	hung.Shut()
 	defer hung.Open()
 	c.submit(client, 10, 1)
-	brief, cancel := context.WithTimeout(c.ctx, stream.Promise)
+	brief, cancel := context.WithTimeout(c.ctx, stream.DeliveryDeadline)
 	defer cancel()
 	if block, err := store.AwaitCurrent(brief, c.disks[2], dataDir); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("while the disk hangs, the log is said to be current at block %d: %v", block, err)

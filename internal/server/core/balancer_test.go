@@ -49,7 +49,7 @@ func TestAClientBehindALoadBalancerLeavesACoreThatIsCutOff(t *testing.T) {
 		c.awaitWaiting(0, "majority")
 		began := time.Now()
 		c.submit(client, 1, 10)
-		if took := time.Since(began); took > stream.Promise {
+		if took := time.Since(began); took > stream.DeliveryDeadline {
 			t.Errorf("the commit took %v after the core knew that it was cut off", took)
 		}
 		c.check(1, 1)
@@ -63,7 +63,7 @@ func TestAClientBehindALoadBalancerIsOnTimeFromTheMomentOfACut(t *testing.T) {
 			c, client := cutOffBehindBalancer(t)
 			began := time.Now()
 			c.submit(client, 1, 10)
-			if took := time.Since(began); took > stream.Promise {
+			if took := time.Since(began); took > stream.DeliveryDeadline {
 				t.Errorf("the commit took %v", took)
 			}
 			c.check(1, 1)

@@ -17,13 +17,13 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/core/coretest"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -59,7 +59,7 @@ func TestOnlyAMajorityCanTellThatASnapshotIsAhead(t *testing.T) {
 		}
 		held.Shut()
 		c.submit(client, 1, 1)
-		err = c.checkSnapshot(2, c.after(2), stream.Promise/4)
+		err = c.checkSnapshot(2, c.after(2), stream.DeliveryDeadline/4)
 		held.Open()
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
 			t.Errorf("behind its %s, at an index that was acknowledged: %v", fault, err)
@@ -141,7 +141,7 @@ func testACoreThatMissedAWithdrawalNeverOffersTheSnapshot(t *testing.T) {
 	for _, address := range []string{c.addresses[2], c.receiver().Addr()} {
 		readers.Go(func() { c.wantLeap(address, tidewater.Position{}, good) })
 	}
-	time.Sleep(stream.Promise / 4) // in which it hears nobody
+	time.Sleep(stream.DeliveryDeadline / 4) // in which it hears nobody
 	c.start(0)
 	c.start(1)
 	readers.Wait()
@@ -167,7 +167,7 @@ func testAReplacedCoreDoesNotDenyTheSnapshotThatItIsFetching(t *testing.T) {
 	c.cores[2], err = core.Start(c.ctx, config)
 	c.must(err)
 	c.awaitWaiting(2, "fetching the snapshot")
-	time.AfterFunc(3*stream.Promise/2, hurry) // longer than a reader keeps looking
+	time.AfterFunc(3*stream.DeliveryDeadline/2, hurry) // longer than a reader keeps looking
 	c.wantLeap(c.addresses[2], tidewater.Position{}, next)
 }
 

@@ -12,8 +12,8 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/rigs/virtual"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 // blackout restarts all cores as after a reboot. The first ones get the given folders.

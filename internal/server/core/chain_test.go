@@ -36,7 +36,7 @@ func TestALiveBlockWithKeysVouchesForTheOneBefore(t *testing.T) {
 }
 
 func (c *cluster) outlineAt(core int, index uint64) *stream.Signed {
-	time.Sleep(stream.Promise / 100) // A block that is asked for before it is signed may come from the log.
+	time.Sleep(stream.DeliveryDeadline / 100) // A block that is asked for before it is signed may come from the log.
 	app := c.authority.Credentials(identity.Client, "app")
 	remote := &subscribe.Remote{
 		HTTP: transport.HTTPClientUntil(c.ctx, app, c.net, identity.Core), URLs: subscribe.URLsOf(c.addresses[core:][:1]),

@@ -10,10 +10,10 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
 )
 
 // coreList serves CoreListService.
@@ -61,11 +61,11 @@ func (c coreList) ChangeCores(ctx context.Context, r *connect.Request[v1.ChangeC
 }
 
 // revocationIn returns the authority's revocation of the core that a request removes, or nil.
-func (c *Core) revocationIn(r *v1.ChangeCoresRequest) *facts.Revocation {
+func (c *Core) revocationIn(r *v1.ChangeCoresRequest) *metadata.Revocation {
 	revocations, err := identity.ReadRevocations(r.GetRemove().GetRevocation())
 	revocation, named := revocations[identity.FoldName(r.GetName())]
 	if err != nil || !named || !c.node.Credentials().Issued(revocation) {
 		return nil
 	}
-	return &facts.Revocation{UpTo: revocation.UpTo, PEM: string(revocation.PEM())}
+	return &metadata.Revocation{UpTo: revocation.UpTo, PEM: string(revocation.PEM())}
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -29,7 +29,7 @@ func TestCoresThatRestartApartWriteTheSameCheckpoints(t *testing.T) {
 			c.start(i)
 			c.awaitReady(i)
 		}
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		made := c.disks[0].Snapshot(dataDir)
 		maps.DeleteFunc(made, func(name string, _ []byte) bool { return !isCheckpoint(name, nil) || before[name] != nil })
 		if len(made) != 1 {
@@ -94,9 +94,9 @@ func TestACoreThatReturnsWithANearlyFullDiskCatchesUp(t *testing.T) {
 			c.submit(client, 30, 200_000)
 			if !trimFirst {
 				c.start(2)
-				time.Sleep(2 * stream.Promise)
+				time.Sleep(2 * stream.DeliveryDeadline)
 			}
-			c.must(c.cores[0].Decide(c.ctx, facts.Trim{Before: 41}))
+			c.must(c.cores[0].Decide(c.ctx, metadata.Trim{Before: 41}))
 			if trimFirst {
 				c.start(2)
 			}

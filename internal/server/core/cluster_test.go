@@ -12,18 +12,18 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/dispatch"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/core/coretest"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 const dataDir, markDir = "/data", "/marks"
@@ -35,11 +35,11 @@ type cluster struct {
 	authority *identitytest.Cluster
 	addresses []string
 	// net is the test's own network, and network gives each core's, which may wrap it.
-	net     transport.Network
-	network func(core int) transport.Network
-	disks   []*faultfs.Memory
-	cores   []*core.Core
-	packing func(pack.Site) pack.Policy
+	net         transport.Network
+	network     func(core int) transport.Network
+	disks       []*faultfs.Memory
+	cores       []*core.Core
+	compression func(compress.Site) compress.Policy
 	// founding says that an operator founds a history as soon as the cores allow it.
 	founding bool
 	// committed is what the clients were told, by index.
@@ -93,7 +93,7 @@ func (c *cluster) config(i int) core.Config {
 	return core.Config{
 		// The node's own files do not go through FS, and would land in the real dataDir.
 		Node:  node.Config{Credentials: c.authority.Core(i), Network: c.network(i), DataDir: c.t.TempDir()},
-		Cores: c.addresses, DataDir: dataDir, MarkDir: markDir, FS: c.disks[i], Packing: c.packing,
+		Cores: c.addresses, DataDir: dataDir, MarkDir: markDir, FS: c.disks[i], Compression: c.compression,
 	}
 }
 
@@ -154,7 +154,7 @@ func (c *cluster) dial() *tidewater.Client {
 	return client
 }
 
-// submit commits count distinct commands of about size bytes, which do not pack.
+// submit commits count distinct commands of about size bytes, which do not compress.
 func (c *cluster) submit(client *tidewater.Client, count, size int) {
 	c.t.Helper()
 	commands := make([]string, count)

@@ -17,30 +17,30 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/intake"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/base/task"
-	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/current"
-	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/dissemination/relay"
+	"tidewater.example/tidewater/internal/consensus/agree"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
+	"tidewater.example/tidewater/internal/fleet"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/fleet"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/trace"
+	"tidewater.example/tidewater/internal/server/intake"
+	"tidewater.example/tidewater/internal/server/relay"
+	"tidewater.example/tidewater/internal/server/retention"
+	"tidewater.example/tidewater/internal/server/snapshot"
 	"tidewater.example/tidewater/internal/server/steward"
-	"tidewater.example/tidewater/internal/storage/snapshot"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/trim"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
-	"tidewater.example/tidewater/internal/tune/agree"
-	"tidewater.example/tidewater/internal/tune/effort"
+	"tidewater.example/tidewater/internal/stream/compress"
+	"tidewater.example/tidewater/internal/stream/effort"
 )
 
 // Config describes a core.
@@ -62,8 +62,8 @@ type Config struct {
 	// Policy and Gossip are the self-tuning ones if nil.
 	Policy paxos.Policy
 	Gossip gossip.Policy
-	// Packing returns the policy of each site, which is the self-tuning one if it is nil.
-	Packing func(pack.Site) pack.Policy
+	// Compression returns the policy of each site, which is the self-tuning one if it is nil.
+	Compression func(compress.Site) compress.Policy
 	// Clock is the wall clock, for the time of commands. It is time.Now if nil.
 	Clock func() time.Time
 	// Trace, if set, is told of the steps on the way of commands.
@@ -82,17 +82,17 @@ type Core struct {
 	guess *guess
 	first firstFormat
 
-	node    *node.Node
-	log     *store.Log
-	history *history
-	trim    trim.Point
-	steward *steward.Steward
-	keeper  *snapshot.Keeper // the steward's
-	intake  *intake.Intake
-	relay   *relay.Relay
-	links   *links
-	fleet   *fleet.View
-	presses presses
+	node        *node.Node
+	log         *store.Log
+	history     *history
+	trim        retention.Point
+	steward     *steward.Steward
+	keeper      *snapshot.Keeper // the steward's
+	intake      *intake.Intake
+	relay       *relay.Relay
+	links       *links
+	fleet       *fleet.View
+	compressors compressors
 
 	turns  turns
 	inbox  chan received
@@ -139,15 +139,15 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	if config.Policy == nil {
 		config.Policy = agree.New()
 	}
-	if config.Packing == nil {
-		config.Packing = effort.New
+	if config.Compression == nil {
+		config.Compression = effort.New
 	}
 	if config.Clock == nil {
 		config.Clock = time.Now
 	}
 	c := &Core{
 		config: config, self: credentials.Self().Core, ticket: credentials.Self().Ticket, spare: credentials.Self().Spare,
-		start: time.Now(), presses: newPresses(config.Packing), turns: turns{owed: wake.New()},
+		start: time.Now(), compressors: newCompressors(config.Compression), turns: turns{owed: wake.New()},
 		inbox: make(chan received, inboxMessages), writes: task.NewQueue[write](task.System), synced: make(chan int, 1),
 		blocks: make(chan sequencer.Cut, publishBlocks), wanted: make(chan uint64, 1), done: make(chan struct{}),
 		unparks: make(chan paxos.Unpark, 1),
@@ -176,12 +176,12 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	}
 	disk.End()
 	_ = c.log.NoteReach() // noteReach tries again, and warns. Only a running core can free a full disk.
-	c.enforceRevocations(c.seq.Docket().State.Revoked)
+	c.enforceRevocations(c.seq.MetaTable().State.Revoked)
 	if damage := c.log.Damage(); damage != nil {
 		c.node.Logger().Warn("part of the log is damaged, and will be fetched from the other cores", "error", damage)
 	}
 	c.links = newLinks(c.node, c.receive, c.answer)
-	c.machine.SetDisk(trim.Describe(c.log))
+	c.machine.SetDisk(retention.Describe(c.log))
 	c.machine.SetFree(0) // until keepHouse has looked
 	c.trim.Note(c.machine.View())
 	c.history = newHistory(c.log, c.links, c.now)
@@ -189,7 +189,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.keeper = c.steward.Keeper
 	c.relay, err = relay.Start(ctx, relay.Config{
 		Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Trace: config.Trace,
-		BlockPress: c.presses.blocks, HistoryPress: c.presses.history,
+		BlockCompressor: c.compressors.blocks, HistoryCompressor: c.compressors.history,
 		Pacer: &c.history.pacer, History: readerHistory{c.history, c},
 		Cores: func() []string { return c.seats.Load().Public() }, References: c.otherMembers,
 	})
@@ -205,7 +205,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.node.Describe(c.keeper.Describe)
 	c.keeper.Mount(c.node)
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{
-		DataDir: c.config.Node.DataDir, Progress: c.relay.Progress(), Facts: c.facts, Decide: c.decide,
+		DataDir: c.config.Node.DataDir, Progress: c.relay.Progress(), Metadata: c.metadata, Decide: c.decide,
 		ReadIndex: c.readIndex, Lineage: c.lineage, Restores: c.restores,
 	})
 	current.Mount(c.node, c.readIndex)
@@ -247,14 +247,14 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 	if err := cmp.Or(log.CheckDraft(), err); err != nil {
 		return false, errors.Join(fmt.Errorf("%s: %w", c.config.DataDir, err), log.Close())
 	}
-	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Charter().Stage == record.Founded
+	c.log, c.seq, c.standing.unconfirmed = log, seq, log.Bootstrap().Stage == record.Founded
 	c.first = newFirstFormat(log, seq)
 	c.machine = paxos.New(c.now(), paxos.Config{
 		Self: c.self, Ticket: c.ticket, Spare: c.spare,
-		Cores: facts.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
-		Charter: log.Charter(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
+		Cores: metadata.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
+		Bootstrap: log.Bootstrap(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
 		State: state, Sequencer: seq, Holes: log.Holes, Doubts: log.Doubts, Policy: c.config.Policy,
-		Retention: facts.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
+		Retention: metadata.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
 	c.seats.Store(c.currentSeats())
 	return state.Voter.Whole, nil
@@ -327,7 +327,7 @@ func (c *Core) handOver() {
 	c.mu.Lock()
 	c.machine.Leave()
 	c.mu.Unlock()
-	const patience, pollEvery = stream.Promise / 2, stream.Promise / 400
+	const patience, pollEvery = stream.DeliveryDeadline / 2, stream.DeliveryDeadline / 400
 	for until := c.now() + patience; c.now() < until && c.ctx.Err() == nil; {
 		time.Sleep(pollEvery)
 		c.mu.Lock()

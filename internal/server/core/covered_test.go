@@ -4,11 +4,11 @@ import (
 	"testing"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/consensus/agree"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/tune/agree"
 )
 
 // keepsCover never ends a cover. The tuned policy does once a witness has been silent for half a second, as on a busy machine.
@@ -43,7 +43,7 @@ func testACoveredCoreWithAnEmptyDiskRecoversFromTheWitnesses(t *testing.T) {
 	c.await(0, "a region is covered", func(s *v1.NodeStatus) bool {
 		covered = nil
 		for i, seat := range s.GetAgreement().GetCores() {
-			if seat.GetRole() == string(facts.Covered) {
+			if seat.GetRole() == string(metadata.Covered) {
 				covered = append(covered, i)
 			}
 		}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/node"
 )
 
 // describe fills in agreement's part of the status.
@@ -72,7 +72,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 	}
 	status.Warnings = append(status.Warnings, clockWarnings(c.machine.ClockLeads())...)
 	node.AddReadings(status, c.config.Policy.Readings())
-	node.AddReadings(status, c.presses.readings())
+	node.AddReadings(status, c.compressors.readings())
 }
 
 // inTouchWith is slower to miss a core than agreement is, which does so after any short pause. It needs the mutex.

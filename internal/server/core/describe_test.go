@@ -19,11 +19,11 @@ func TestStatusMissesACoreOnlyAfterMoreThanAMoment(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		cut.Shut()
 		defer cut.Open()
-		time.Sleep(stream.Promise * 2 / 5)
+		time.Sleep(stream.DeliveryDeadline * 2 / 5)
 		if !connected() {
 			t.Error("a core is missed after a moment's silence")
 		}
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		if connected() {
 			t.Error("a core that is cut off is not missed")
 		}

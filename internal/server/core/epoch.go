@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 var (
@@ -22,7 +22,7 @@ var (
 func (c *Core) whyWithhold() error {
 	c.standing.unconfirmed = c.standing.unconfirmed && !c.machine.Confirmed()
 	switch {
-	case c.machine.Charter().Waits():
+	case c.machine.Bootstrap().Waits():
 		return errUnfounded
 	case c.machine.Ended():
 		return errEnded
@@ -66,7 +66,7 @@ func (c *Core) strangersText(strangers paxos.Set) string {
 
 // whyEnded calls the end final only once the log has it.
 func (c *Core) whyEnded() string {
-	if !c.log.Charter().Ended {
+	if !c.log.Bootstrap().Ended {
 		return errEnded.Error()
 	}
 	return "the cluster goes on without this core, in another epoch: a format, a restore or a rollback has replaced its history for good. " +

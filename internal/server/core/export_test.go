@@ -4,12 +4,12 @@ import (
 	"context"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
-// Decide lets the tests outside the package propose any motion.
-func (c *Core) Decide(ctx context.Context, m facts.Motion) error { return c.decide(ctx, m) }
+// Decide lets the tests outside the package propose any metadata change.
+func (c *Core) Decide(ctx context.Context, m metadata.Change) error { return c.decide(ctx, m) }
 
 // Describe lets a test change what the core says of itself.
 func (c *Core) Describe(describe func(*v1.NodeStatus)) { c.node.Describe(describe) }
@@ -28,7 +28,7 @@ func (c *Core) BeginLeaving() {
 }
 
 // Seats returns the list of cores that this one knows.
-func (c *Core) Seats() facts.Cores { return c.seats.Load().Cores }
+func (c *Core) Seats() metadata.Cores { return c.seats.Load().Cores }
 
 // ScrubSnapshots reads the snapshots, so that the core knows which are damaged.
 func (c *Core) ScrubSnapshots() { _ = c.keeper.Scrub(func() error { return nil }) }

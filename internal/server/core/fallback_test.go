@@ -8,8 +8,8 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -129,12 +129,12 @@ func TestACoreThatReturnsWithTheLastCopyOfASnapshotIsNotRemovedAtOnce(t *testing
 		var err error
 		c.cores[2], err = core.Start(c.ctx, config)
 		c.must(err)
-		time.Sleep(6 * stream.Promise)
+		time.Sleep(6 * stream.DeliveryDeadline)
 		c.await(1, "the dead core may be removed", func(*v1.NodeStatus) bool { return c.cores[1].MayRemove(0) == nil })
 		chunks.Shut()
 		c.start(0)
 		c.awaitReady(0)
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		if c.cores[1].MayRemove(0) == nil {
 			t.Error("it may be removed while its snapshot is being fetched")
 		}

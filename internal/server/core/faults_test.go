@@ -10,11 +10,11 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 func TestAStartWaitsOutReadsThatFail(t *testing.T) {
@@ -170,7 +170,7 @@ func TestACoreWhoseReadsHangGivesItsStatusAfterATrim(t *testing.T) {
 	reads.Shut()
 	defer reads.Open()
 	defer context.AfterFunc(c.ctx, reads.Open)()
-	c.must(c.cores[0].Decide(c.ctx, facts.Trim{Before: 3}))
+	c.must(c.cores[0].Decide(c.ctx, metadata.Trim{Before: 3}))
 	c.submit(c.dial(), 1, 1)
 	c.await(2, "it has heard of the trim", func(s *v1.NodeStatus) bool { return s.GetLastIndex() == 6 })
 	c.cores[2].Status()

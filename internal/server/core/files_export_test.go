@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 )
 
 // ReadHistory reads every block as a reader would, which starts the repair of any that is damaged.
@@ -31,9 +31,9 @@ func (c *Core) MissesBlocks() bool { return len(c.log.Holes()) > 0 }
 
 // Checkpoint has all cores make a checkpoint, and waits until this one has stored it.
 func (c *Core) Checkpoint(ctx context.Context) error {
-	err := c.decide(ctx, facts.Checkpoint{})
+	err := c.decide(ctx, metadata.Checkpoint{})
 	c.mu.Lock()
-	block := c.seq.Docket().State.CheckpointAskedIn
+	block := c.seq.MetaTable().State.CheckpointAskedIn
 	c.mu.Unlock()
 	for err == nil && c.newestCheckpoint() < block {
 		err = wake.After(ctx, time.Millisecond)

@@ -75,7 +75,7 @@ func TestCommitsGoOnWithinThePromiseWhenAFirewallForgetsAllFlows(t *testing.T) {
 				began := time.Now()
 				c.submit(client, 1, 1000)
 				// Real links add some round trips.
-				if took := time.Since(began); took > stream.Promise*3/4 {
+				if took := time.Since(began); took > stream.DeliveryDeadline*3/4 {
 					t.Errorf("the commit took %v", took)
 				}
 			}

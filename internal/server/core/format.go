@@ -10,15 +10,15 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // returnsWithin is how soon a node that runs, or has just been restarted, reports to some core.
-const returnsWithin = 3 * stream.Promise
+const returnsWithin = 3 * stream.DeliveryDeadline
 
 // firstFormat is the earliest format in which a core serves.
 type firstFormat struct {
@@ -42,13 +42,13 @@ func newFirstFormat(log *store.Log, seq *sequencer.Sequencer) firstFormat {
 
 // finalize returns once the log holds a block of the format. So word of it goes out even in an idle cluster.
 func (c *Core) finalize(ctx context.Context, format stream.Format) error {
-	for _, motion := range []facts.Motion{facts.Finalize{Format: format}, facts.Barrier{}} {
-		err := c.steward.DecideInAnyFormat(ctx, motion)
+	for _, metaChange := range []metadata.Change{metadata.Finalize{Format: format}, metadata.Barrier{}} {
+		err := c.steward.DecideInAnyFormat(ctx, metaChange)
 		if err != nil {
 			return err
 		}
 	}
-	_, _, err := c.storedFacts(ctx)
+	_, _, err := c.storedMetadata(ctx)
 	return err
 }
 
@@ -66,7 +66,7 @@ func (c *Core) reachFirstFormat(ctx context.Context) {
 		c.first.objection = err
 		c.mu.Unlock()
 		if err != nil {
-			_ = wake.After(ctx, stream.Promise/4) // The loop looks at ctx.
+			_ = wake.After(ctx, stream.DeliveryDeadline/4) // The loop looks at ctx.
 		}
 	}
 }
@@ -97,7 +97,7 @@ func (c *Core) checkNoneIsTooOld(ctx context.Context) error {
 		if err != nil || last || report.HasHeardAll() {
 			return err
 		}
-		err = wake.After(ctx, stream.Promise/4)
+		err = wake.After(ctx, stream.DeliveryDeadline/4)
 		if err != nil {
 			return err
 		}

@@ -9,8 +9,8 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
@@ -45,12 +45,12 @@ func TestNothingIsServedInFormat5AndAnOlderNodeHaltsTheRoll(t *testing.T) {
 		}
 
 		c.stop(0) // A node that is silent for a moment has not gone.
-		time.Sleep(2 * stream.Promise)
+		time.Sleep(2 * stream.DeliveryDeadline)
 		startOlder()
 
 		for what, call := range map[string]func(context.Context) error{
-			"a read":   c.cores[1].ReadIndex,
-			"a motion": func(ctx context.Context) error { return c.cores[1].Decide(ctx, facts.Barrier{}) },
+			"a read":            c.cores[1].ReadIndex,
+			"a metadata change": func(ctx context.Context) error { return c.cores[1].Decide(ctx, metadata.Barrier{}) },
 			"a client": func(ctx context.Context) error {
 				_, err := tidewater.Dial(ctx, c.authority.File(identity.Client, "app"), c.addresses, coretest.ClientOn(c.net))
 				return err

@@ -12,15 +12,15 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -84,7 +84,7 @@ func TestRestoredCoresWaitForTheAuthorityAndGetItsRevocations(t *testing.T) {
 			c.draftFrom(backup, i)
 			c.start(i)
 		}
-		time.Sleep(5 * stream.Promise)
+		time.Sleep(5 * stream.DeliveryDeadline)
 		for i := range c.cores {
 			c.awaitWaiting(i, "tidewater found")
 			c.refusesReads(i)
@@ -157,7 +157,7 @@ func TestAReceiverOfTheOldSideFollowsToTheRestoredCores(t *testing.T) {
 		if fmt.Sprint(err) != "no consent for [added-1 added-2]" {
 			t.Fatalf("beside cores that serve, it came to %v", err)
 		}
-		time.Sleep(2 * stream.Promise)
+		time.Sleep(2 * stream.DeliveryDeadline)
 		g.submit(g.dial(), 1, 10)
 
 		founded := g.found(g.addresses...)
@@ -180,7 +180,7 @@ func TestNothingIsSignedUnaskedWhileSilentCoresCouldBeAMajority(t *testing.T) {
 			g.draftFrom(g.backup, 0)
 			return nil
 		})
-		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, 5*stream.Promise, refuse)
+		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, 5*stream.DeliveryDeadline, refuse)
 		if want := refuse(nil, g.addresses[1:]); fmt.Sprint(err) != want.Error() {
 			t.Fatalf("got %v, want %v", err, want)
 		}
@@ -197,15 +197,15 @@ func TestNothingIsSignedUnaskedBesideCoresThatWaitAfterABlackout(t *testing.T) {
 			g.disks[i].PowerCut()
 			g.cores[i] = g.startAdded(i)
 		}
-		time.Sleep(stream.Promise)
-		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, 5*stream.Promise, refuse)
+		time.Sleep(stream.DeliveryDeadline)
+		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, 5*stream.DeliveryDeadline, refuse)
 		if fmt.Sprint(err) != "no consent for [added-1 added-2]" {
 			t.Errorf("it came to %v", err)
 		}
 	})
 }
 
-// Each core takes its charter while the others are down, and its disk is copied then.
+// Each core takes its bootstrap record while the others are down, and its disk is copied then.
 func TestCopiesOfPledgesDoNotServeTwoHistoriesInOneEpoch(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		virtual.Run(t, fmt.Sprint("restored ", restored), func(t *testing.T) {
@@ -225,13 +225,13 @@ func TestCopiesOfPledgesDoNotServeTwoHistoriesInOneEpoch(t *testing.T) {
 				offers = append(offers, c.cores[i].Offer())
 				c.stop(i)
 			}
-			charter, err := c.authority.Charter(offers...)
+			bootstrap, err := c.authority.Bootstrap(offers...)
 			c.must(err)
 			var copies []faultfs.Snapshot
 			for i, disk := range c.disks {
 				c.start(i)
-				c.must(c.cores[i].Pledge(charter))
-				time.Sleep(stream.Promise)
+				c.must(c.cores[i].Pledge(bootstrap))
+				time.Sleep(stream.DeliveryDeadline)
 				c.stop(i)
 				copies = append(copies, disk.Snapshot(dataDir))
 			}
@@ -283,7 +283,7 @@ func TestFoundFailsIfAllCoresAreEmpty(t *testing.T) {
 		g := grown{cluster: newCluster(t, 1)}
 		g.stop(0)
 		g.startFounder(emptied)
-		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, stream.Promise, refuse)
+		_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, stream.DeliveryDeadline, refuse)
 		if err == nil || !strings.Contains(err.Error(), "none serves") {
 			t.Errorf("got %v", err)
 		}

@@ -12,15 +12,15 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -39,7 +39,7 @@ func newGrown(t *testing.T) grown {
 		g.seat(i)
 		g.cores = append(g.cores, g.startAdded(i))
 		g.awaitReady(i)
-		g.await(0, "the new core votes", func(*v1.NodeStatus) bool { return g.cores[0].Seats().Seats[i].Role == facts.Voter })
+		g.await(0, "the new core votes", func(*v1.NodeStatus) bool { return g.cores[0].Seats().Seats[i].Role == metadata.Voter })
 	}
 	g.submit(g.dial(), 1, 10)
 	for i := range g.cores {
@@ -57,8 +57,8 @@ func (g grown) seat(i int) {
 	g.disks = append(g.disks, faultfs.NewMemory(rand.New(rand.NewPCG(1, uint64(i)))))
 	list := g.cores[0].Seats()
 	list.Generation++
-	list.Seats[i] = facts.Seat{Name: fmt.Sprint("added-", i), Ticket: uint64(i), Address: g.addresses[i], Role: facts.Learner}
-	g.must(g.cores[0].Decide(g.ctx, facts.Reseat{Cores: list}))
+	list.Seats[i] = metadata.Seat{Name: fmt.Sprint("added-", i), Ticket: uint64(i), Address: g.addresses[i], Role: metadata.Learner}
+	g.must(g.cores[0].Decide(g.ctx, metadata.Reseat{Cores: list}))
 }
 
 func (g grown) startAdded(i int) *core.Core { return g.startAddedRetaining(i, store.Retention{}) }
@@ -182,7 +182,7 @@ func TestWhoeverHasSeenARestoreStopsTheCoresThatMissedIt(t *testing.T) {
 			_, err := client.Submit(g.ctx, []byte("in the new history"))
 			g.must(err)
 			return func() {
-				brief, cancel := context.WithTimeout(g.ctx, 5*stream.Promise)
+				brief, cancel := context.WithTimeout(g.ctx, 5*stream.DeliveryDeadline)
 				defer cancel()
 				if index, err := client.Submit(brief, []byte("to the old side")); err == nil {
 					g.t.Errorf("the old side has acknowledged index %d", index)
@@ -215,7 +215,7 @@ func TestARestoreThatIsNotFoundedStopsNothing(t *testing.T) {
 		g.startFounder(g.restored)
 		receiver := g.startReceiverIn("", g.addresses...)
 		g.awaitWaiting(0, "empty its data folder")
-		time.Sleep(2 * stream.Promise)
+		time.Sleep(2 * stream.DeliveryDeadline)
 		g.submit(g.dial(), 1, 10)
 		g.checkNode(receiver.Addr(), 1)
 
@@ -232,7 +232,7 @@ func TestAFormatOfTheOnlyFounderWaitsForTheAuthority(t *testing.T) {
 		g.stop(0)
 		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
 		g.awaitWaiting(0, "tidewater found")
-		time.Sleep(2 * stream.Promise)
+		time.Sleep(2 * stream.DeliveryDeadline)
 		g.submit(g.dial(), 1, 10)
 		g.check(1, 1)
 
@@ -248,7 +248,7 @@ func TestAnUnsignedFormatOfTheFounderEndsNoAddedCores(t *testing.T) {
 		g := newGrown(t)
 		g.stop(0, 1, 2)
 		g.startFounder(func(disk *faultfs.Memory, id store.Identity) error { return store.Format(disk, dataDir, id) })
-		time.Sleep(5 * stream.Promise)
+		time.Sleep(5 * stream.DeliveryDeadline)
 		if g.startBothAdded() {
 			t.Fatal("the cores that have every command have stopped for good")
 		}
@@ -270,7 +270,7 @@ func testAFoundingSaysThatALearnersRestoreDoesNotCount(t *testing.T) {
 	g.startFounder(emptied)
 	g.must(g.restored(g.disks[1], store.Identity{Cluster: g.config(0).Node.Credentials.Cluster(), Core: 1, Cores: 1}))
 	g.cores = append(g.cores, g.startAdded(1))
-	_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, stream.Promise, refuse)
+	_, err := g.operator().Found(g.ctx, g.authorityFolder(), g.addresses, stream.DeliveryDeadline, refuse)
 	if !strings.Contains(fmt.Sprint(err), "the backup has added-1 as a learner") {
 		t.Fatalf("got %v", err)
 	}

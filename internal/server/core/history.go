@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -19,8 +19,8 @@ const (
 	// given. It looks again this often, also for a new block, until the last request is
 	// feedPatience old.
 	feedQueueBytes = 256 << 10
-	feedPollEvery  = stream.Promise / 2000
-	feedPatience   = stream.Promise / 4
+	feedPollEvery  = stream.DeliveryDeadline / 2000
+	feedPatience   = stream.DeliveryDeadline / 4
 )
 
 // history is the log as its readers see it: gossip, subscribers and other cores.

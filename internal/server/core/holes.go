@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 
-	"tidewater.example/tidewater/internal/agreement/intake"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/server/intake"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )

@@ -1,8 +1,8 @@
 package core_test
 
 import (
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/rigs/virtual"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 

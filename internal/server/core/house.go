@@ -5,19 +5,19 @@ import (
 	"errors"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/base/wake"
-	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/server/retention"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
-	houseEvery = stream.Promise / 8
+	houseEvery = stream.DeliveryDeadline / 8
 	// Submits are refused when less than this is left on the disk, or less than
 	// the log grew by in reserveFor. That leaves room for all that is under way.
 	// Room for the next snapshot comes on top.
 	reserveBytes = 512 << 20
-	reserveFor   = 2 * stream.Promise
+	reserveFor   = 2 * stream.DeliveryDeadline
 	// burstMemory is how long the reserve stays that a burst called for, once that has made the disk low.
 	burstMemory = 2 * reserveFor
 	// A disk is tight with less than twice the reserve left, or than this share of the log's size.
@@ -83,7 +83,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
 			c.diskRoomy.Store(!disk.low)
-			report := trim.Describe(c.log)
+			report := retention.Describe(c.log)
 			c.mu.Lock()
 			c.standing.space = disk
 			report.Low = disk.low
@@ -104,7 +104,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 
 // noteReach lets a backup or a restore see that the log has lost its end.
 func (c *Core) noteReach(ctx context.Context) {
-	for failing := false; wake.After(ctx, stream.Promise/2) == nil; {
+	for failing := false; wake.After(ctx, stream.DeliveryDeadline/2) == nil; {
 		err := c.log.NoteReach()
 		if err != nil && !failing {
 			c.node.Logger().Warn("could not note how far the log has come", "error", err)
@@ -117,5 +117,5 @@ func (c *Core) surveyFleet() {
 	uplink, fleet := c.relay.Uplink(), paxos.Fleet(c.relay.Fleet())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machine.SetFleet(c.presses.measure(uplink, c.machine.View().Others().Len(), fleet))
+	c.machine.SetFleet(c.compressors.measure(uplink, c.machine.View().Others().Len(), fleet))
 }

@@ -42,7 +42,7 @@ func TestCommitsDoNotWaitBehindALateCoresLargeBlocks(t *testing.T) {
 		c.awaitStored(2)
 		c.stop(2)
 		c.submit(client, 40, 1_000_000)
-		time.Sleep(stream.Promise / 2)
+		time.Sleep(stream.DeliveryDeadline / 2)
 		c.start(2)
 		c.stop(1)
 		c.submit(client, 1, 1) // This one may wait for an election too.

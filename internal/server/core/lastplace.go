@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 func (c *Core) disk() vfs.FS { return cmp.Or[vfs.FS](c.config.FS, vfs.OS{}) }

@@ -98,7 +98,7 @@ func TestARequestThatACutOffCoreMakesLateChangesNothing(t *testing.T) {
 
 			cut.Shut()
 			defer cut.Open()
-			brief, cancel := context.WithTimeout(c.ctx, stream.Promise/4)
+			brief, cancel := context.WithTimeout(c.ctx, stream.DeliveryDeadline/4)
 			defer cancel()
 			_ = request.call(brief, operator, "https://"+c.addresses[0])
 			c.must(c.publisher(1)("", 1, "wrong")) // which waits until the others decide without the first

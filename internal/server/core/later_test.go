@@ -15,13 +15,13 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/server/receiver"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -215,35 +215,35 @@ func testNodesSkipTheFieldsAndKindsOfALaterVersion(t *testing.T) {
 	}
 }
 
-type motionOfALaterKind struct{ facts.Trim }
+type metaChangeOfALaterKind struct{ metadata.Trim }
 
-func (motionOfALaterKind) Kind() string { return "shred" }
+func (metaChangeOfALaterKind) Kind() string { return "shred" }
 
-type motionWithALaterField struct {
-	facts.Trim
+type metaChangeWithALaterField struct {
+	metadata.Trim
 	Spare uint64 `json:"spare"`
 }
 
-func TestACoreStopsAtADecidedMotionThatItDoesNotKnow(t *testing.T) {
-	virtual.Test(t, testACoreStopsAtADecidedMotionThatItDoesNotKnow)
+func TestACoreStopsAtADecidedMetaChangeThatItDoesNotKnow(t *testing.T) {
+	virtual.Test(t, testACoreStopsAtADecidedMetaChangeThatItDoesNotKnow)
 }
 
-func testACoreStopsAtADecidedMotionThatItDoesNotKnow(t *testing.T) {
-	for name, motion := range map[string]facts.Motion{`"shred"`: motionOfALaterKind{}, `"spare"`: motionWithALaterField{}} {
+func testACoreStopsAtADecidedMetaChangeThatItDoesNotKnow(t *testing.T) {
+	for name, metaChange := range map[string]metadata.Change{`"shred"`: metaChangeOfALaterKind{}, `"spare"`: metaChangeWithALaterField{}} {
 		c := newCluster(t, 1)
 		c.submit(c.dial(), 3, 10)
-		if err := c.cores[0].Decide(c.ctx, motion); !errors.Is(err, facts.ErrLaterVersion) {
+		if err := c.cores[0].Decide(c.ctx, metaChange); !errors.Is(err, metadata.ErrLaterVersion) {
 			t.Fatalf("%s was judged: %v", name, err)
 		}
 		stopped := c.cores[0].Wait()
-		// Nothing that it has stored lets it pass the motion at its next start.
+		// Nothing that it has stored lets it pass the metadata change at its next start.
 		restarted, err := core.Start(c.ctx, c.config(0))
 		if err == nil {
 			defer context.AfterFunc(c.ctx, func() { _ = restarted.Close() })()
 			err = restarted.Wait()
 		}
 		for _, err := range []error{stopped, err} {
-			if !errors.Is(err, facts.ErrLaterVersion) || !strings.Contains(err.Error(), name) {
+			if !errors.Is(err, metadata.ErrLaterVersion) || !strings.Contains(err.Error(), name) {
 				t.Errorf("the core ended with %v", err)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/client/leaseapi"
+	"tidewater.example/tidewater/internal/apps/leaseapi"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/lease"

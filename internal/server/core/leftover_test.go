@@ -42,7 +42,7 @@ func TestAMissingSegmentCostsALeftoverNoOtherCommand(t *testing.T) {
 			c.deleteFiles(2, isFirstSegment)
 			c.start(2)
 			c.awaitReady(2)
-			time.Sleep(2 * stream.Promise) // A trim would come within this.
+			time.Sleep(2 * stream.DeliveryDeadline) // A trim would come within this.
 			c.stop(2)
 			indexes, err := c.exported(2, 3)
 			if !slices.Equal(indexes[:min(len(indexes), 6)], []uint64{3, 4, 5, 6, 7, 8}) {
@@ -79,7 +79,7 @@ func TestNoRetentionPassesASnapshotWhileACoreThatForbidsItIsAway(t *testing.T) {
 		for i := range 2 {
 			c.retainPastSnapshots(i)
 		}
-		time.Sleep(6 * stream.Promise) // The others have long given it up for gone.
+		time.Sleep(6 * stream.DeliveryDeadline) // The others have long given it up for gone.
 		c.startRetaining(2, store.Retention{Bytes: 1}, false)
 		c.awaitReady(2)
 		for i := range c.cores {

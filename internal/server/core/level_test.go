@@ -5,7 +5,7 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -54,7 +54,7 @@ func testRemovalsWaitForTheBlocksBeforeAReturnedCoresCheckpoint(t *testing.T) {
 		list := c.cores[2].Seats()
 		list.Generation++
 		list.Seats[i].Leaving = true
-		c.must(c.cores[2].Decide(c.ctx, facts.Reseat{Cores: list}))
+		c.must(c.cores[2].Decide(c.ctx, metadata.Reseat{Cores: list}))
 		c.await(2, "a core is removed", func(*v1.NodeStatus) bool { return c.cores[2].Seats().Seats[i].Role == "" })
 		c.stop(i)
 	}

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 )
 
 const (
@@ -64,7 +64,7 @@ func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer f
 }
 
 // setSeats has the links lead to the cores of a list.
-func (l *links) setSeats(list *facts.Cores) {
+func (l *links) setSeats(list *metadata.Cores) {
 	for c := range l.others.All() {
 		p, seat := l.peers[c], list.Seats[c]
 		p.expendable.Store(seat.Leaving || seat.Role == "")

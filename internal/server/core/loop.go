@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -58,8 +58,8 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 		}
 	}
 	c.steward.BeforePoll(now)
-	packedBytes := 0
-	for waiting := c.waitingBytes(); waiting > 0 && packedBytes < packedPerTurn; waiting = c.waitingBytes() {
+	compressedBytes := 0
+	for waiting := c.waitingBytes(); waiting > 0 && compressedBytes < compressedPerTurn; waiting = c.waitingBytes() {
 		room, _ := c.machine.Room(now, waiting)
 		if room == 0 {
 			break
@@ -70,18 +70,18 @@ func (c *Core) turn(arrived []received, synced int) (effects paxos.Effects, held
 			break
 		}
 		c.seq.Format().Recode(entries)
-		packed := c.presses.packBatch(entries)
-		if packed != nil {
-			packedBytes += len(entries)
+		compressed := c.compressors.compressBatch(entries)
+		if compressed != nil {
+			compressedBytes += len(entries)
 			now = c.now() // or the time would pass for a queue on the way
 		}
-		c.machine.SubmitPacked(now, entries, packed)
+		c.machine.SubmitCompressed(now, entries, compressed)
 	}
 	// The process may have been paused since, and have taken in what came after that.
 	now = c.now()
 	c.machine.SetClock(stream.TimeOf(c.config.Clock()))
 	effects = c.machine.Poll(now)
-	if effects.Err = cmp.Or(c.seq.Docket().Err(), effects.Err); effects.Err != nil {
+	if effects.Err = cmp.Or(c.seq.MetaTable().Err(), effects.Err); effects.Err != nil {
 		return effects, false
 	}
 	c.tracer.afterTurn(c.machine.View().Me(), &effects)
@@ -107,7 +107,7 @@ func farBehind(v *paxos.View) bool {
 }
 
 func (c *Core) carryOut(effects paxos.Effects) {
-	tooOld := errors.Is(effects.Err, facts.ErrLaterVersion) || errors.Is(effects.Err, stream.ErrLaterFormat)
+	tooOld := errors.Is(effects.Err, metadata.ErrLaterVersion) || errors.Is(effects.Err, stream.ErrLaterFormat)
 	if tooOld || errors.Is(effects.Err, paxos.ErrReplaced) {
 		c.stop(effects.Err)
 		return
@@ -116,15 +116,15 @@ func (c *Core) carryOut(effects paxos.Effects) {
 		c.stop(fmt.Errorf("another core's history contradicts this one's: %w", effects.Err))
 		return
 	}
-	if effects.Charter != nil {
-		c.tellHistory(*effects.Charter)
+	if effects.Bootstrap != nil {
+		c.tellHistory(*effects.Bootstrap)
 	}
 	c.handToWriter(effects)
 	if effects.Unpark.Slot > 0 {
 		c.unparks <- effects.Unpark
 	}
 	if n := effects.Nominated; n.Reason != "" {
-		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.name(n.Heir), n.Reason))
+		c.announce(slog.LevelInfo, fmt.Sprintf("asking %s to lead, since %s", c.name(n.Successor), n.Reason))
 	}
 	for _, send := range effects.Sends {
 		c.links.send(send)

@@ -3,7 +3,7 @@ package core
 import (
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 )
 
 // A core that is far behind signs no blocks, so one that receivers wait for must never count as such.

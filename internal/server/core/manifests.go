@@ -11,10 +11,10 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/server/rpc"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -26,9 +26,9 @@ func (c *Core) mountHistory() {
 	path, handler := tidewaterv1connect.NewHistoryServiceHandler(historyService{c}, rpc.StrictJSON(), connect.WithReadMaxBytes(maxRequestBytes))
 	c.node.Mount(path, handler, rpc.Access{Roles: []identity.Role{identity.Operator}, MaxCalls: maxCalls})
 	c.node.OnHistory(c.hearHistory)
-	c.node.OnRevocation(func() { c.tellHistory(c.log.Charter()) }) // That of the last signer voids its word.
+	c.node.OnRevocation(func() { c.tellHistory(c.log.Bootstrap()) }) // That of the last signer voids its word.
 	c.hearHistory()
-	c.tellHistory(c.log.Charter())
+	c.tellHistory(c.log.Bootstrap())
 }
 
 // hearHistory runs on the goroutine of the connection that brought the news, so it comes before all that follows there.
@@ -39,11 +39,11 @@ func (c *Core) hearHistory() {
 	c.relay.Withhold(c.whyWithhold())
 }
 
-// tellHistory spreads the word that a charter's manifest counts, or the word that has ended it.
-func (c *Core) tellHistory(charter record.Charter) {
-	history, err := charter.Successor, error(nil)
-	if charter.Stage == record.Founded && !charter.Ended {
-		history, err = c.node.Credentials().SignHistory(charter.Manifest, charter.Epoch)
+// tellHistory spreads the word that a bootstrap record's manifest counts, or the word that has ended it.
+func (c *Core) tellHistory(bootstrap record.Bootstrap) {
+	history, err := bootstrap.Successor, error(nil)
+	if bootstrap.Stage == record.Founded && !bootstrap.Ended {
+		history, err = c.node.Credentials().SignHistory(bootstrap.Manifest, bootstrap.Epoch)
 	}
 	if err == nil {
 		err = c.node.LearnHistory(identity.HistoryPEM(history))
@@ -65,29 +65,29 @@ func (c *Core) Offer() record.Offer {
 	return offer
 }
 
-// Pledge takes a charter that the authority has signed. It ignores one that does not name this log.
-func (c *Core) Pledge(charter record.Charter) error {
-	signed := c.node.Credentials().HighestManifest(identity.ManifestPEM(charter.Manifest))
-	if signed.Rank == 0 || signed.Origin != charter.Origin() || charter.Stage != record.Pledged || charter.Ended {
-		return errors.New("this cluster's authority has not signed that charter")
+// Pledge takes a bootstrap record that the authority has signed. It ignores one that does not name this log.
+func (c *Core) Pledge(bootstrap record.Bootstrap) error {
+	signed := c.node.Credentials().HighestManifest(identity.ManifestPEM(bootstrap.Manifest))
+	if signed.Rank == 0 || signed.Origin != bootstrap.Origin() || bootstrap.Stage != record.Pledged || bootstrap.Ended {
+		return errors.New("this cluster's authority has not signed that bootstrap record")
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machine.Pledge(charter)
+	c.machine.Pledge(bootstrap)
 	return nil
 }
 
 func (c historyService) GetHistory(context.Context, *connect.Request[v1.GetHistoryRequest]) (*connect.Response[v1.GetHistoryResponse], error) {
 	waitingFor, offer := c.Status().GetWaitingFor(), c.Offer()
 	return connect.NewResponse(&v1.GetHistoryResponse{
-		Name: offer.Name, History: identity.HistoryPEM(c.node.Credentials().History()), Ended: offer.Charter.Ended,
-		WaitingFor: waitingFor, Charter: offer.Charter.AppendFounding(nil), Offer: offer.Append(nil),
+		Name: offer.Name, History: identity.HistoryPEM(c.node.Credentials().History()), Ended: offer.Bootstrap.Ended,
+		WaitingFor: waitingFor, Charter: offer.Bootstrap.AppendFounding(nil), Offer: offer.Append(nil),
 	}), nil
 }
 
 func (c historyService) AuthorizeHistory(_ context.Context, r *connect.Request[v1.AuthorizeHistoryRequest]) (*connect.Response[v1.AuthorizeHistoryResponse], error) {
-	charter := record.ReadCharter(codec.NewReader(r.Msg.GetCharter())) // No signature fits one that is malformed.
-	if err := c.Pledge(charter); err != nil {
+	bootstrap := record.ReadBootstrap(codec.NewReader(r.Msg.GetCharter())) // No signature fits one that is malformed.
+	if err := c.Pledge(bootstrap); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return connect.NewResponse(&v1.AuthorizeHistoryResponse{}), nil

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 )
@@ -22,7 +22,7 @@ func (c *cluster) listAddresses() {
 	for i, address := range c.addresses {
 		list.Seats[i].Address = address
 	}
-	c.must(c.cores[0].Decide(c.ctx, facts.Reseat{Cores: list}))
+	c.must(c.cores[0].Decide(c.ctx, metadata.Reseat{Cores: list}))
 	c.submit(c.dial(), 1, 10)
 }
 
@@ -143,7 +143,7 @@ func testARestoreFindsCoresThatWereMovedSinceTheBackup(t *testing.T) {
 	// The addresses outlast a change of the list, and a refill.
 	list := c.cores[0].Seats()
 	list.Generation++
-	c.must(c.cores[0].Decide(c.ctx, facts.Reseat{Cores: list}))
+	c.must(c.cores[0].Decide(c.ctx, metadata.Reseat{Cores: list}))
 	c.stop(1)
 	c.disks[1].Replace(dataDir, nil)
 	c.start(1)

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
 )
 

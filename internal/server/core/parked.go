@@ -5,7 +5,7 @@ import (
 	"errors"
 	"log/slog"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
 )
 

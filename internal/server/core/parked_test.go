@@ -23,7 +23,7 @@ func TestCommandsThatOnlyALateCoreHasParkedOutlastTheLevelCoresDisk(t *testing.T
 		c := withBacklog(t, 60, nothing)
 		c.stop(1)
 		client, began := c.dial(), time.Now()
-		if c.submit(client, 1, 1); time.Since(began) > stream.Promise {
+		if c.submit(client, 1, 1); time.Since(began) > stream.DeliveryDeadline {
 			t.Errorf("a commit waited for %v", time.Since(began))
 		}
 		c.submit(client, 120, 50_000)

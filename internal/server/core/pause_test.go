@@ -11,9 +11,9 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/client/submit"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/dispatch"
@@ -102,13 +102,13 @@ func pausesAround(b *testing.B, change func(*cluster)) (pauses [3]time.Duration)
 
 // remove has another core propose the removal, and waits until that is done.
 func (c *cluster) remove(i int) {
-	list := facts.Founders(c.authority.Core(0).Cluster(), c.authority.CoreNames()...)
+	list := metadata.Founders(c.authority.Core(0).Cluster(), c.authority.CoreNames()...)
 	for place, address := range c.addresses {
 		list.Seats[place].Address = address
 	}
 	list.Generation, list.Seats[record.Core(i)].Leaving = 1, true
 	other := (i + 1) % len(c.cores)
-	c.must(c.cores[other].Decide(c.ctx, facts.Reseat{Cores: list}))
+	c.must(c.cores[other].Decide(c.ctx, metadata.Reseat{Cores: list}))
 	c.await(other, "the core is removed", func(s *v1.NodeStatus) bool {
 		return !slices.ContainsFunc(s.GetAgreement().GetCores(), func(p *v1.CorePeer) bool { return p.GetName() == list.Seats[i].Name })
 	})

@@ -11,20 +11,20 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/flow"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/tune/flow"
 )
 
 const (
 	// A new dial starts this often, or as often as dials finish, while earlier ones
 	// go on. A lost first packet then does not set how soon a healed link is used.
-	dialEvery   = stream.Promise / 10
-	dialTimeout = 2 * stream.Promise
+	dialEvery   = stream.DeliveryDeadline / 10
+	dialTimeout = 2 * stream.DeliveryDeadline
 	// While the core lacks a majority, dials start up to urgentDials times as often:
 	// so often that waiting for the next adds 1/outageShare to the outage. The extra
 	// ones are given up after two of the usual periods. They make up for lost packets, so they

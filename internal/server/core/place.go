@@ -13,9 +13,9 @@ import (
 	"slices"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/base/wake"
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -23,7 +23,7 @@ const (
 	// defaultAddress is where a core listens that nobody has told its address.
 	defaultAddress = ":7400"
 	// askFor is how long the other cores have to tell this one's address.
-	askFor = stream.Promise / 2
+	askFor = stream.DeliveryDeadline / 2
 )
 
 // ErrMisplaced ends a core that has been told to listen elsewhere. Its next start does so.
@@ -46,7 +46,7 @@ func (c *Core) placeNode(ctx context.Context, whole bool) error {
 	}
 	portsDiffer := c.portsDiffer()
 	byPlace := c.goesByPlace(own)
-	founded := c.log.Charter().Stage == record.Founded
+	founded := c.log.Bootstrap().Stage == record.Founded
 	if byPlace && portsDiffer && founded {
 		own = c.founderAddress()
 	}
@@ -149,7 +149,7 @@ func (c *Core) askForList(ctx context.Context, own string, insist bool) (*v1.Lis
 
 // knowsBetter reports whether this core's log has an epoch, and a list is of another, or older than this core's.
 func (c *Core) knowsBetter(list *v1.ListCoresResponse) bool {
-	charter := c.log.Charter()
-	foreign := list.GetFounding() || list.GetEpoch() != 0 && list.GetEpoch() != charter.Epoch.Number
-	return charter.Stage == record.Founded && (foreign || list.GetGeneration() < c.seats.Load().Generation)
+	bootstrap := c.log.Bootstrap()
+	foreign := list.GetFounding() || list.GetEpoch() != 0 && list.GetEpoch() != bootstrap.Epoch.Number
+	return bootstrap.Stage == record.Founded && (foreign || list.GetGeneration() < c.seats.Load().Generation)
 }

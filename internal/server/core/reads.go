@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
 	"tidewater.example/tidewater/internal/client/current"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -17,7 +17,7 @@ type readRound struct {
 	at     current.Index
 }
 
-// readIndex is a current.ReadFunc. Once it has returned, the core's facts are as current as the index.
+// readIndex is a current.ReadFunc. Once it has returned, the core's metadata is as current as the index.
 func (c *Core) readIndex(ctx context.Context) (current.Index, error) {
 	err := c.awaitFirstFormat(ctx)
 	if err != nil {

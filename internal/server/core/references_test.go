@@ -27,12 +27,12 @@ func TestTheReaderOfOneReceiverLearnsOfItsRevocationFromACore(t *testing.T) {
 		for _, err := range c.subscriber(depot.Addr()).Subscribe(c.ctx, tidewater.From(1)) {
 			if err != nil {
 				took := time.Since(revokedAt)
-				if !strings.Contains(err.Error(), "depot is revoked") || took > 6*stream.Promise {
+				if !strings.Contains(err.Error(), "depot is revoked") || took > 6*stream.DeliveryDeadline {
 					t.Errorf("got %v after %v", err, took)
 				}
 				return
 			}
-			time.Sleep(stream.Promise)
+			time.Sleep(stream.DeliveryDeadline)
 			revokedAt = time.Now()
 			revocation, err := c.authority.Revoke("depot", revokedAt)
 			c.must(err)

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -34,7 +34,7 @@ func TestARefillGoesOnWhenARetentionTakesTheBlocksBeforeItsCheckpoint(t *testing
 			c.startRetaining(2, store.Retention{Age: time.Second}, false)
 			c.await(2, "it has the blocks after the checkpoint", func(*v1.NodeStatus) bool { return c.hasStored(2, 61) })
 			if stopped {
-				time.Sleep(stream.Promise) // The leader puts its retention on record.
+				time.Sleep(stream.DeliveryDeadline) // The leader puts its retention on record.
 				c.stop(2)
 			}
 			for min(c.cores[0].Status().GetOldestIndex(), c.cores[1].Status().GetOldestIndex()) <= 64 {
@@ -43,7 +43,7 @@ func TestARefillGoesOnWhenARetentionTakesTheBlocksBeforeItsCheckpoint(t *testing
 					c.awaitReady(i)
 				}
 				c.submit(client, 1, 1)
-				time.Sleep(stream.Promise / 2) // The leader trims.
+				time.Sleep(stream.DeliveryDeadline / 2) // The leader trims.
 			}
 			if slow.Store(false); stopped {
 				c.start(2)

@@ -4,14 +4,14 @@ import (
 	"context"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // Remove is an operator's request, with no revocation.
 func (c *Core) Remove(ctx context.Context, name string, shortenRetention bool) error {
 	change := &v1.ChangeCoresRequest_Remove{Remove: &v1.RemoveCore{ShortenRetention: shortenRetention}}
-	return c.steward.ChangeCores(ctx, "operator", &v1.ChangeCoresRequest{Name: name, Change: change}, &facts.Revocation{})
+	return c.steward.ChangeCores(ctx, "operator", &v1.ChangeCoresRequest{Name: name, Change: change}, &metadata.Revocation{})
 }
 
 // MayRemove returns the refusal that a request to remove a core would get, if any.

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -47,7 +47,7 @@ func (c *cluster) beginToRemoveLast() {
 	list := c.cores[0].Seats()
 	list.Generation++
 	list.Seats[2].Leaving = true
-	c.must(c.cores[0].Decide(c.ctx, facts.Reseat{Cores: list}))
+	c.must(c.cores[0].Decide(c.ctx, metadata.Reseat{Cores: list}))
 }
 
 func (c *cluster) awaitRemovalOfLast() {

@@ -74,7 +74,7 @@ func testACoreThatIsNotLevelDoesNotVouchForItsLogAsItLeaves(t *testing.T) {
 	}
 	c.cores[0].BeginLeaving()
 	c.awaitWaiting(0, "shutting down")
-	for until := time.Now().Add(stream.Promise / 4); time.Now().Before(until); {
+	for until := time.Now().Add(stream.DeliveryDeadline / 4); time.Now().Before(until); {
 		if !stale() {
 			t.Fatal("it tells its readers that it is current")
 		}

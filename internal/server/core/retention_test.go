@@ -83,7 +83,7 @@ func (c *cluster) awaitNote(i int, text string) {
 // keepsAll requires that some cores go on serving every command.
 func (c *cluster) keepsAll(cores ...int) {
 	c.t.Helper()
-	time.Sleep(2 * stream.Promise) // A trim would come within this.
+	time.Sleep(2 * stream.DeliveryDeadline) // A trim would come within this.
 	for _, i := range cores {
 		c.check(i, 1)
 	}
@@ -216,7 +216,7 @@ func TestARestoredClusterGoesByItsOwnRetentions(t *testing.T) {
 		short := store.Retention{Age: 20 * time.Second}
 		c.retainOnAll(short)
 		c.submitApart(c.dial(), 2)
-		time.Sleep(stream.Promise) // The leader puts the retentions on record.
+		time.Sleep(stream.DeliveryDeadline) // The leader puts the retentions on record.
 		backup := c.backUp()
 		c.stop(0, 1, 2)
 		time.Sleep(2 * short.Age)
@@ -248,7 +248,7 @@ func TestARetentionWaitsForANamedSubscriptionWithoutASnapshot(t *testing.T) {
 			for i := range c.cores {
 				c.startRetaining(i, store.Retention{Age: time.Second}, false)
 			}
-			time.Sleep(4 * stream.Promise)
+			time.Sleep(4 * stream.DeliveryDeadline)
 			c.check(0, needed)
 			c.retire("depot")
 		},

@@ -8,13 +8,13 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 )
 
-// revocationsPerMotion fit facts.MaxMotionBytes, with names of any length.
-const revocationsPerMotion = 128
+// revocationsPerMetaChange fit metadata.MaxChangeBytes, with names of any length.
+const revocationsPerMetaChange = 128
 
 // recordRevocations keeps the log's revocations in force, and proposes those in force that
 // it lacks, wherever they came from: an operator, another node, or a file.
@@ -24,17 +24,17 @@ func (c *Core) recordRevocations(ctx context.Context) {
 	for {
 		// A removed core's revocation waits until another's disk has the removal. If a blackout undid
 		// that, the cores would wait for one that they refuse.
-		docket, changed, err := c.storedFacts(ctx)
+		metaTable, changed, err := c.storedMetadata(ctx)
 		if err != nil {
 			return
 		}
-		state := docket.State
+		state := metaTable.State
 		c.enforceRevocations(state.Revoked)
 		if missing := c.revocationsInForce().Beyond(state.Revoked); len(missing) > 0 {
-			for _, name := range slices.Sorted(maps.Keys(missing))[min(len(missing), revocationsPerMotion):] {
+			for _, name := range slices.Sorted(maps.Keys(missing))[min(len(missing), revocationsPerMetaChange):] {
 				delete(missing, name)
 			}
-			_ = c.decide(ctx, facts.Revoke{Names: missing}) // The facts will show what became of it.
+			_ = c.decide(ctx, metadata.Revoke{Names: missing}) // The metadata will show what became of it.
 		}
 		select {
 		case <-ctx.Done():
@@ -45,7 +45,7 @@ func (c *Core) recordRevocations(ctx context.Context) {
 	}
 }
 
-func (c *Core) enforceRevocations(recorded facts.Revocations) {
+func (c *Core) enforceRevocations(recorded metadata.Revocations) {
 	if !c.seats.Load().Holds(c.self, c.ticket) {
 		return // It hears of its own from the others.
 	}
@@ -62,10 +62,10 @@ func (c *Core) enforceRevocations(recorded facts.Revocations) {
 	}
 }
 
-func (c *Core) revocationsInForce() facts.Revocations {
-	all := facts.Revocations{}
+func (c *Core) revocationsInForce() metadata.Revocations {
+	all := metadata.Revocations{}
 	for name, r := range c.node.Credentials().RevocationsByName() {
-		all[name] = facts.Revocation{UpTo: r.UpTo, PEM: string(r.PEM())}
+		all[name] = metadata.Revocation{UpTo: r.UpTo, PEM: string(r.PEM())}
 	}
 	return all
 }

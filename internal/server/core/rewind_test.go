@@ -6,7 +6,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -40,7 +40,7 @@ func (c *cluster) returnDamaged(deleteBefore14 func()) {
 func TestADamagedCoreThatATrimHasPassedEndsUpSound(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
-		c.returnDamaged(func() { c.must(c.cores[0].Decide(c.ctx, facts.Trim{Before: 14})) })
+		c.returnDamaged(func() { c.must(c.cores[0].Decide(c.ctx, metadata.Trim{Before: 14})) })
 		c.await(2, "it has trimmed, and warns of nothing", func(s *v1.NodeStatus) bool {
 			return s.GetOldestIndex() >= 13 && len(s.GetWarnings()) == 0
 		})
@@ -59,7 +59,7 @@ func TestAStartKeepsTheCommandsAfterDamageThatPeersDeletedByThemselves(t *testin
 				c.start(i)
 			}
 		})
-		time.Sleep(2 * stream.Promise) // A trim would come within this.
+		time.Sleep(2 * stream.DeliveryDeadline) // A trim would come within this.
 		c.awaitNote(0, "core-3 has the commands 1 to 8")
 		c.stop(2)
 		if _, err := c.exported(2, 1); !errors.Is(err, store.ErrDamaged) {

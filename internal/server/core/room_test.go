@@ -9,8 +9,8 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -29,10 +29,10 @@ func TestACoreOutlastsAFullDiskAndMakesTheTrimThatFreesIt(t *testing.T) {
 		for range 10 {
 			c.submit(client, 1, 50_000)
 		}
-		time.Sleep(2 * stream.Promise)
+		time.Sleep(2 * stream.DeliveryDeadline)
 		c.stop(2)
 		c.start(2)
-		c.must(c.cores[0].Decide(c.ctx, facts.Trim{Before: 41}))
+		c.must(c.cores[0].Decide(c.ctx, metadata.Trim{Before: 41}))
 		c.awaitStored(2)
 		c.check(2, 41)
 	})
@@ -50,7 +50,7 @@ func TestADiskThatHangsCountsAsNoRoom(t *testing.T) {
 		c.submit(client, 1, 10)
 		c.await(2, "its disk hangs", func(s *v1.NodeStatus) bool { return s.GetAgreement().GetDiskHangs() })
 		c.disks[1].SetCapacity(100 << 20)
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		if _, err := client.Submit(c.ctx, []byte("refused")); !errors.Is(err, tidewater.ErrRefused) {
 			t.Fatalf("got %v, want a refusal", err)
 		}
@@ -92,7 +92,7 @@ func TestACoreWhoseDiskHangsOffersNoWithdrawnSnapshot(t *testing.T) {
 		c.wantSnapshot(c.addresses[2], 2, []byte("wrong"))
 		syncs.Shut()
 		defer syncs.Open()
-		c.must(c.cores[0].Decide(c.ctx, facts.Withdraw{Index: 2}))
+		c.must(c.cores[0].Decide(c.ctx, metadata.Withdraw{Index: 2}))
 		time.Sleep(subscribe.OfferLapses)
 		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 		defer cancel()

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/operator/fleet"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/server/steward"
 )
 
@@ -30,7 +30,7 @@ func (c *Core) configuredAsFounder() bool {
 
 // otherMembers returns the addresses of the other cores that a majority is taken from.
 func (c *Core) otherMembers() []string {
-	return c.seats.Load().Addresses(func(p record.Core, seat facts.Seat) bool { return p != c.self && seat.Role != facts.Learner })
+	return c.seats.Load().Addresses(func(p record.Core, seat metadata.Seat) bool { return p != c.self && seat.Role != metadata.Learner })
 }
 
 // gossipSeeds returns the other cores, as far as this one knows them at its start.
@@ -54,7 +54,7 @@ func (c *Core) followSeats() {
 	is := c.currentSeats()
 	c.seats.Store(is)
 	for place, seat := range is.Seats {
-		if text := changeOf(was.Seats[place], seat); text != "" && c.machine.View().Me().Sure {
+		if text := changeOf(was.Seats[place], seat); text != "" && c.machine.View().Me().Recovered {
 			c.announce(slog.LevelInfo, text)
 		}
 	}
@@ -76,19 +76,19 @@ func (c *Core) spreadSeats(s *steward.Seats) {
 	}
 }
 
-func changeOf(was, is facts.Seat) string {
+func changeOf(was, is metadata.Seat) string {
 	switch {
 	case is.Role == "" && was.Role != "":
 		return was.Name + " is removed"
 	case is.Leaving && !was.Leaving:
 		return is.Name + " is leaving"
-	case is.Role == facts.Learner && was.Role == "":
+	case is.Role == metadata.Learner && was.Role == "":
 		return fmt.Sprintf("%s joins at %s, and votes once it has caught up", is.Name, is.Address)
-	case is.Role == facts.Aside && was.Role != facts.Aside:
+	case is.Role == metadata.Aside && was.Role != metadata.Aside:
 		return is.Name + " is set aside until it is back"
-	case is.Role == facts.Covered && was.Role != facts.Covered:
+	case is.Role == metadata.Covered && was.Role != metadata.Covered:
 		return is.Name + " is covered against a power cut meanwhile"
-	case is.Role == facts.Voter && was.Role != facts.Voter && was.Role != facts.Covered:
+	case is.Role == metadata.Voter && was.Role != metadata.Voter && was.Role != metadata.Covered:
 		return is.Name + " votes"
 	case is.Since > was.Since:
 		return fmt.Sprintf("a spare runs %s, at %s", is.Name, is.Address)

@@ -16,22 +16,22 @@ import (
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
-func TestPackedSizesTellNothingOfAnotherClientsCommand(t *testing.T) {
+func TestCompressedSizesTellNothingOfAnotherClientsCommand(t *testing.T) {
 	command := func() string { return strings.Repeat("route ", 100) + rand.Text() + rand.Text() + rand.Text() }
 	secret := command()
 	size := func(guess string) int {
 		body := stream.AppendCommand(stream.AppendSender(nil, 1, "ada", nil), 1, nil, []byte(secret))
 		body = stream.AppendCommand(stream.AppendSender(body, 2, "eve", nil), 1, nil, []byte(guess))
-		return len(new(pack.Packer).Append(nil, body, pack.Tight))
+		return len(new(compress.Compressor).Append(nil, body, compress.Tight))
 	}
 	var failure error
 	if right, wrong := size(secret), size(command()); right+16 < wrong {
 		failure = fmt.Errorf("a block has %d bytes with the right guess, and %d with a wrong one", right, wrong)
 	}
-	knownbug.Always(t, "Packing lets a client test guesses at others' commands", failure)
+	knownbug.Always(t, "Compression lets a client test guesses at others' commands", failure)
 }
 
 func TestACommandIsSecretOnDiskAndFromClientsOfOtherKeys(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/core/coretest"

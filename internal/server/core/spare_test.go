@@ -10,14 +10,14 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -34,7 +34,7 @@ func withSpares(c *cluster) *spared {
 	var running []int
 	for i := range c.cores {
 		seat := c.cores[0].Seats().Seats[i]
-		if seat.Role != facts.Learner {
+		if seat.Role != metadata.Learner {
 			running = append(running, i)
 		}
 		request := identity.Request{Role: identity.Core}
@@ -135,7 +135,7 @@ func TestThreeSparesAtNewAddressesEndABlackout(t *testing.T) {
 				}
 				if sparesFirst {
 					s.boot(1, 4, 6)
-					time.Sleep(3 * stream.Promise)
+					time.Sleep(3 * stream.DeliveryDeadline)
 					s.boot(0, 2, 3, 5)
 				} else {
 					s.boot(0, 2, 3, 5)
@@ -170,7 +170,7 @@ func TestSparesDoNotCountAsWholeDisks(t *testing.T) {
 		s.replace(2, former.Node.Listen)
 		s.disks[2].Replace(dataDir, former.FS.(*faultfs.Memory).Snapshot(dataDir))
 		s.boot(2)
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		s.awaitWaiting(0, "only 1 cores have whole logs, and 2 must")
 		s.never(0, "goes on with a clone", votesOrIsReady)
 	})
@@ -182,7 +182,7 @@ func TestSparesStandInForAnAddedCoreAndALearner(t *testing.T) {
 		g.seat(3)
 		g.cores = append(g.cores, g.startAdded(3))
 		g.stop(3)
-		g.await(0, "the list has a learner", func(*v1.NodeStatus) bool { return g.cores[0].Seats().Seats[3].Role == facts.Learner })
+		g.await(0, "the list has a learner", func(*v1.NodeStatus) bool { return g.cores[0].Seats().Seats[3].Role == metadata.Learner })
 		s := withSpares(g.cluster)
 		s.submit(s.dial(), 1, 10)
 		s.cutPower(0, 1, 2)
@@ -191,7 +191,7 @@ func TestSparesStandInForAnAddedCoreAndALearner(t *testing.T) {
 			s.configs[i].Cores = s.addresses[1:2]
 		}
 		s.boot(2, 3)
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		s.boot(0, 1)
 		s.goOn()
 		s.awaitListed()
@@ -392,7 +392,7 @@ func TestFoundEndsFormerMachinesThatItKnowsToBeRevoked(t *testing.T) {
 		}
 		s.must(s.folder.Issue(identity.Request{Role: identity.Operator}, []string{"operator"}, true))
 		operator := admin.Client{Credentials: s.credentials("operator"), Network: s.net}
-		_, err := operator.Found(s.ctx, s.folder, slices.Concat(addresses, s.addresses), stream.Promise, nil)
+		_, err := operator.Found(s.ctx, s.folder, slices.Concat(addresses, s.addresses), stream.DeliveryDeadline, nil)
 		s.must(err)
 		for i, former := range formers {
 			if !former.Ended() {

@@ -7,12 +7,12 @@ package core
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // stallAfter is how long work may stand still before the core says so.
-const stallAfter = stream.Promise
+const stallAfter = stream.DeliveryDeadline
 
 // work follows something that is done in order.
 type work struct {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/node/health"
 	"tidewater.example/tidewater/internal/rigs/virtual"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -51,7 +51,7 @@ func TestDisksThatAreAllSlowStillCommit(t *testing.T) {
 		defer disk.SetHook(nil)
 		disk.SetHook(func(op faultfs.Op, _ string) error {
 			if op == faultfs.OpSync {
-				time.Sleep(stream.Promise * 3 / 2)
+				time.Sleep(stream.DeliveryDeadline * 3 / 2)
 			}
 			return nil
 		})

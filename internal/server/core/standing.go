@@ -8,19 +8,19 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/intake"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/server/intake"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
-	reviewEvery = stream.Promise / 200
+	reviewEvery = stream.DeliveryDeadline / 200
 	// lostFor is how long a core goes without a majority before it sends its
 	// clients away. An ordinary takeover is shorter.
-	lostFor = stream.Promise / 8
+	lostFor = stream.DeliveryDeadline / 8
 	// logAfter is how long a wait must last to be worth a line in the log.
-	logAfter = stream.Promise
+	logAfter = stream.DeliveryDeadline
 )
 
 // standing is what the core last concluded about itself.
@@ -50,16 +50,16 @@ func (c *Core) review() {
 		}
 		c.announce(slog.LevelInfo, fmt.Sprintf("%s leads, under ballot %d", c.name(owner), s.leader.Round))
 	}
-	if sure := v.Me().Sure; sure == s.recovering && !c.machine.Ended() {
-		s.recovering = !sure
-		c.announce(slog.LevelInfo, map[bool]string{false: "the disk is not proven current: recovering", true: "recovered: voting again"}[sure])
+	if recovered := v.Me().Recovered; recovered == s.recovering && !c.machine.Ended() {
+		s.recovering = !recovered
+		c.announce(slog.LevelInfo, map[bool]string{false: "the disk is not proven current: recovering", true: "recovered: voting again"}[recovered])
 	}
 	news := c.trim.Note(v)
 	if !news && v.Now-s.reviewedAt < reviewEvery {
 		return
 	}
 	s.reviewedAt = v.Now
-	heard := (v.Counted() &^ v.Me().Opinion.Gone).Where(func(p record.Core) bool { return v.Peers[p].Sure })
+	heard := (v.Counted() &^ v.Me().Opinion.Gone).Where(func(p record.Core) bool { return v.Peers[p].Recovered })
 	if !v.Quorum(heard) {
 		s.aloneAt = v.Now
 	}
@@ -74,7 +74,7 @@ func (c *Core) review() {
 	s.live = away == "" && !c.machine.Transferring() || s.live && v.Leaving && c.machine.Seated() && v.Now-s.inTouchAt <= lostFor
 	c.relay.SetLive(s.live)
 	c.relay.Withhold(c.whyWithhold())
-	c.relay.SetCatalogVersion(c.seq.Docket().State.LinesChangedIn)
+	c.relay.SetCatalogVersion(c.seq.MetaTable().State.LinesChangedIn)
 	c.relay.SetTrimmed(c.trim.Index())
 	switch {
 	case away != "":
@@ -119,7 +119,7 @@ func (c *Core) whyAway(v *paxos.View) string {
 		return c.strangersText(strangers)
 	case v.Me().Epoch.Number == 0:
 		return c.whyUnfounded(v)
-	case !v.Me().Sure:
+	case !v.Me().Recovered:
 		return c.whyRecovering(v)
 	case c.machine.AwaitsFounders():
 		return "the core is starting, and has yet to hear a founder of the cluster"
@@ -171,10 +171,10 @@ func (c *Core) whyRecovering(v *paxos.View) string {
 			r.Whole.Len(), v.Majority(), c.list(c.machine.Asked()&^r.Whole))
 	case r.Witnesses&^r.Answered != 0:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %s, from any %d cores that are sure of theirs (it has %d), "+
-			"or from all; start or reconnect %s", c.list(r.Witnesses), r.Needed, r.Sure.Len(), c.list(r.Witnesses&^r.Answered))
+			"or from all; start or reconnect %s", c.list(r.Witnesses), r.Needed, r.Recovered.Len(), c.list(r.Witnesses&^r.Answered))
 	default:
 		return fmt.Sprintf("recovery: this disk is not proven current, so the core must hear from %d cores that are sure of theirs (it has %d), "+
-			"or from all; start or reconnect %s. %s", r.Needed, r.Sure.Len(), c.list(silent), c.spareAdvice())
+			"or from all; start or reconnect %s. %s", r.Needed, r.Recovered.Len(), c.list(silent), c.spareAdvice())
 	}
 }
 

@@ -5,13 +5,13 @@ import (
 	"net/http"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/base/task"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/operator/admin"
+	"tidewater.example/tidewater/internal/server/snapshot"
 	"tidewater.example/tidewater/internal/server/steward"
-	"tidewater.example/tidewater/internal/storage/snapshot"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -28,7 +28,7 @@ func (c *Core) newSteward() *steward.Steward {
 		Client: func(life context.Context) *http.Client {
 			return transport.HTTPClientUntil(life, credentials, c.node.Network(), identity.Core)
 		},
-		Cores:        func() facts.Cores { return c.seats.Load().Cores },
+		Cores:        func() metadata.Cores { return c.seats.Load().Cores },
 		Announce:     func(catalog stream.Catalog, fetching bool) { c.relay.OfferCatalog(catalog, fetching) },
 		ReserveBytes: reserveBytes + reserveBytes/8, // so that no snapshot makes the core refuse submits
 		LingerFor:    func() time.Duration { return snapshot.LingerFor },
@@ -36,10 +36,10 @@ func (c *Core) newSteward() *steward.Steward {
 	})
 }
 
-func (c *Core) decide(ctx context.Context, m facts.Motion) error { return c.steward.Decide(ctx, m) }
+func (c *Core) decide(ctx context.Context, m metadata.Change) error { return c.steward.Decide(ctx, m) }
 
-func (c *Core) facts() (facts.State, <-chan struct{}) { return c.steward.Facts() }
+func (c *Core) metadata() (metadata.State, <-chan struct{}) { return c.steward.Metadata() }
 
-func (c *Core) storedFacts(ctx context.Context) (facts.Docket, <-chan struct{}, error) {
-	return c.steward.StoredFacts(ctx)
+func (c *Core) storedMetadata(ctx context.Context) (metadata.Table, <-chan struct{}, error) {
+	return c.steward.StoredMetadata(ctx)
 }

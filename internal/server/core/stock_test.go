@@ -17,11 +17,11 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -40,7 +40,7 @@ func (c *cluster) startStarved(i int) (feed func()) {
 // never watches a core for long enough that it would have done something wrong.
 func (c *cluster) never(i int, what string, wrong func(*v1.NodeStatus) bool) {
 	c.t.Helper()
-	for until := time.Now().Add(stream.Promise / 2); time.Now().Before(until); time.Sleep(5 * time.Millisecond) {
+	for until := time.Now().Add(stream.DeliveryDeadline / 2); time.Now().Before(until); time.Sleep(5 * time.Millisecond) {
 		if status := c.cores[i].Status(); wrong(status) {
 			c.t.Fatalf("core %d %s: %v", i, what, status)
 		}
@@ -271,7 +271,7 @@ func (c *cluster) wantNoAnswer(answer <-chan error) {
 	select {
 	case err := <-answer:
 		c.t.Fatalf("with the snapshot on two disks of five, the publisher got the answer %v", err)
-	case <-time.After(stream.Promise):
+	case <-time.After(stream.DeliveryDeadline):
 	}
 }
 

@@ -3,11 +3,11 @@ package core
 import (
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
+	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/stream"
 )
 

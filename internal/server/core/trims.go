@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/operator/fleet"
-	"tidewater.example/tidewater/internal/storage/trim"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/fleet"
+	"tidewater.example/tidewater/internal/server/retention"
 )
 
 // trimOnRequest serves an operator's call.
@@ -32,12 +32,12 @@ func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error 
 		return nil
 	}
 	const advice = "; nothing was trimmed; if that is what you want, set confirmed, or run 'tidewater trim --yes'"
-	return facts.Verdict{Refusal: facts.Needed, Text: strings.NewReplacer(":\n  ", ": ", "\n  ", "; ", "\n", "; ").Replace(warning) + advice}.Err()
+	return metadata.Verdict{Refusal: metadata.Needed, Text: strings.NewReplacer(":\n  ", ": ", "\n  ", "; ", "\n", "; ").Replace(warning) + advice}.Err()
 }
 
 // subscriptionsHold returns what a retention must leave to the named subscriptions.
-func (c *Core) subscriptionsHold(ctx context.Context, state facts.State) trim.Hold {
+func (c *Core) subscriptionsHold(ctx context.Context, state metadata.State) retention.Hold {
 	expected := fleet.Subscriptions(state.Roster, c.seats.Load().Cores, c.restores())
 	floor, names := c.surveyCores(ctx, true, c.node.Address()).FirstNeeded(expected, max(state.TrimPoint(), 1))
-	return trim.Hold{Floor: floor, Names: names}
+	return retention.Hold{Floor: floor, Names: names}
 }

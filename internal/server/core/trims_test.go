@@ -11,9 +11,9 @@ import (
 
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -156,7 +156,7 @@ func testARefilledCoreGivesUpNothingThatAnAbsentCoreMayKeep(t *testing.T) {
 	c.start(4)
 	c.awaitReady(4)
 	c.check(3, 6)
-	time.Sleep(stream.Promise) // A trim would come within this.
+	time.Sleep(stream.DeliveryDeadline) // A trim would come within this.
 	c.stop(4)
 	if indexes, err := c.exported(4, 1); err != nil || len(indexes) != 8 {
 		t.Errorf("the core that was absent has %v left, and %v", indexes, err)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/rigs/virtual"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -24,7 +24,7 @@ func TestACoreServesNothingUntilOthersHaveConfirmedItsHistory(t *testing.T) {
 			}
 			// For all that it knows, the others have been restored since, with a spare in its place.
 			c.start(2)
-			for until := time.Now().Add(stream.Promise * 5 / 4); time.Now().Before(until) && !t.Failed(); time.Sleep(stream.Promise / 10) {
+			for until := time.Now().Add(stream.DeliveryDeadline * 5 / 4); time.Now().Before(until) && !t.Failed(); time.Sleep(stream.DeliveryDeadline / 10) {
 				c.refusesReads(2)
 			}
 			c.start(0)

@@ -31,7 +31,7 @@ func uneven(t *testing.T, short ...int) *cluster {
 	for i := range c.cores {
 		c.awaitReady(i)
 	}
-	time.Sleep(stream.Promise) // The leader puts on record where the logs begin.
+	time.Sleep(stream.DeliveryDeadline) // The leader puts on record where the logs begin.
 	return c
 }
 
@@ -67,7 +67,7 @@ func (c *cluster) readFirstAcrossRestart(keepers ...int) []error {
 	c.stop(keepers...)
 	go read(c.subscriber(c.addresses...).Reader)
 	go read(c.receiver().Reader)
-	time.Sleep(2 * stream.Promise) // A wrong answer would come within this.
+	time.Sleep(2 * stream.DeliveryDeadline) // A wrong answer would come within this.
 	c.start(keepers[0])
 	return []error{<-results, <-results, <-results}
 }
@@ -94,7 +94,7 @@ func TestNoBackupLacksTheLogAfterASnapshotWhileAnotherCoreHasIt(t *testing.T) {
 		c := uneven(t, 2)
 		c.must(c.publisher(2)("locks", 3, "state"))
 		c.awaitWarning(2, "back up another core")
-		patience, cancel := context.WithTimeout(c.ctx, 2*stream.Promise) // A wrong answer would come within this.
+		patience, cancel := context.WithTimeout(c.ctx, 2*stream.DeliveryDeadline) // A wrong answer would come within this.
 		defer cancel()
 		if _, err := store.AwaitCurrent(patience, c.disks[2], dataDir); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("a backup of the core that lacks commands 4 to 6 got %v", err)
@@ -111,7 +111,7 @@ func TestARefillIsNotShortWhileAnotherCoreHasTheWholeLog(t *testing.T) {
 		c.stop(1, 2)
 		c.disks[2].Replace(dataDir, nil)
 		c.start(2)
-		time.Sleep(2 * stream.Promise) // It hears only the short core.
+		time.Sleep(2 * stream.DeliveryDeadline) // It hears only the short core.
 		c.start(1)
 		c.awaitReady(2)
 		c.check(2, 1)
@@ -134,7 +134,7 @@ func TestALeftoverStaysUntilTheOperatorLetsItGo(t *testing.T) {
 		if indexes, err := c.exported(2, 1); err != nil || len(indexes) != 8 {
 			t.Fatalf("its folder gives %v, and %v", indexes, err)
 		}
-		time.Sleep(6 * stream.Promise)
+		time.Sleep(6 * stream.DeliveryDeadline)
 		if err := c.cores[0].MayRemove(2); err == nil || !strings.Contains(err.Error(), "the commands 1 to 6") {
 			t.Errorf("its removal got %v", err)
 		}
@@ -143,7 +143,7 @@ func TestALeftoverStaysUntilTheOperatorLetsItGo(t *testing.T) {
 		c.must(c.trim(7, false))
 		c.await(0, "the core may be removed", func(*v1.NodeStatus) bool { return c.cores[0].MayRemove(2) == nil })
 		c.awaitStored(2)
-		time.Sleep(stream.Promise)
+		time.Sleep(stream.DeliveryDeadline)
 		c.stop(2)
 		if _, err := c.exported(2, 6); !errors.Is(err, store.ErrTrimmed) {
 			t.Errorf("after the trim, an export got %v", err)
@@ -232,7 +232,7 @@ func TestDamageCostsALeftoverNoOtherCommand(t *testing.T) {
 			c.awaitReady(2)
 			c.check(2, 13)
 			c.awaitNote(0, "core-3 has the commands 1 to 4 ")
-			time.Sleep(stream.Promise) // A trim would come within this.
+			time.Sleep(stream.DeliveryDeadline) // A trim would come within this.
 			if warnings := c.cores[2].Status().GetWarnings(); len(warnings) > 0 {
 				t.Errorf("it warns %q", warnings)
 			}
@@ -261,7 +261,7 @@ func TestACoreThatComesToBeShortTakesNoCommandFromReaders(t *testing.T) {
 		c.trimAlone(1, 7)
 		c.start(1)
 		c.awaitReady(1)
-		time.Sleep(stream.Promise) // The leader puts that on record.
+		time.Sleep(stream.DeliveryDeadline) // The leader puts that on record.
 		c.wantOldest(c.receiver().Reader, 7)
 	})
 }
@@ -276,7 +276,7 @@ func TestACoreThatStartsLateAfterAnUpgradeStillServesAll(t *testing.T) {
 		c.start(0)
 		c.start(2)
 		c.awaitWarning(2, "core-3 lacks the commands 1 to 12")
-		time.Sleep(stream.Promise) // The leader puts on record where the logs began.
+		time.Sleep(stream.DeliveryDeadline) // The leader puts on record where the logs began.
 		c.start(1)
 		c.awaitReady(1)
 		c.keepsAll(1)

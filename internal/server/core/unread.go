@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/admin"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -34,7 +34,7 @@ func (c *Core) awaitLog(ctx context.Context, disk vfs.FS) (whole bool, _ error) 
 				"Check this core's storage, and start the others. "+
 				"If most disks are damaged for good, restore from them", "error", err)
 		}
-		if ended := wake.After(ctx, stream.Promise/2); ended != nil {
+		if ended := wake.After(ctx, stream.DeliveryDeadline/2); ended != nil {
 			return false, fmt.Errorf("%w: %w", err, ended)
 		}
 	}

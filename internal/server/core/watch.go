@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/base/flow"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/tune/flow"
 )
 
 // After a cut TCP may wait as long again before it retries. So a connection
@@ -14,14 +14,14 @@ import (
 // took, is replaced. One that is only slow may look the same, and replacing it wastes
 // all that it has sent of a frame. So each time that a connection is replaced
 // although its peer hears this core, the next gets twice as long.
-const minStuckFor, stuckDials, mostStuckDoublings = stream.Promise / 2, 4, 4
+const minStuckFor, stuckDials, mostStuckDoublings = stream.DeliveryDeadline / 2, 4, 4
 
 var errStuck = errors.New("nothing gets through")
 
 // watch looks after the connections. Only the machine's goroutine calls it.
 func (l *links) watch(v *paxos.View) {
 	// Cores that all start at once need no hurry: each one's first dial prompts the others.
-	needed := !v.Quorum(v.Voters()) && v.Now > stream.Promise/2
+	needed := !v.Quorum(v.Voters()) && v.Now > stream.DeliveryDeadline/2
 	for c := range v.Others().All() {
 		p := l.peers[c]
 		p.needed.Store(needed)

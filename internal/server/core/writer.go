@@ -6,20 +6,20 @@ import (
 	"log/slog"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // write is what the machine wants stored.
 type write struct {
-	charter *record.Charter
-	records []record.Record
+	bootstrap *record.Bootstrap
+	records   []record.Record
 }
 
 // unhurriedFor is how long records that no vote waits for may wait for company.
-const unhurriedFor = stream.Promise / 200
+const unhurriedFor = stream.DeliveryDeadline / 200
 
 // handToWriter holds back the records of finished blocks until the next vote,
 // which saves a sync for each block.
@@ -33,8 +33,8 @@ func (c *Core) handToWriter(effects paxos.Effects) {
 		_, isRelease := r.(record.Release)
 		return !isRelease && (!isBlock || block.Body != nil)
 	})
-	if hurry || effects.Charter != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
-		c.writes.Put(write{effects.Charter, c.unwritten})
+	if hurry || effects.Bootstrap != nil || len(c.unwritten) > 0 && c.now()-c.unwrittenAt > unhurriedFor {
+		c.writes.Put(write{effects.Bootstrap, c.unwritten})
 		c.unwritten = nil
 	}
 }
@@ -63,8 +63,8 @@ func (c *Core) write(ctx context.Context) {
 func (c *Core) store(ctx context.Context, waiting []write) (count int, err error) {
 	var records []record.Record
 	for _, next := range waiting {
-		if next.charter != nil {
-			if err := c.log.SetCharter(*next.charter); err != nil {
+		if next.bootstrap != nil {
+			if err := c.log.SetBootstrap(*next.bootstrap); err != nil {
 				return 0, err
 			}
 		}

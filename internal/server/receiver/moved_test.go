@@ -8,8 +8,8 @@ import (
 
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/loopback"
-	"tidewater.example/tidewater/internal/server/node"
 )
 
 func TestSavedCoresCountOnlyInTheirCluster(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node/progress"
 )
 
 const (

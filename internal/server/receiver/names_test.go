@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/tidewater/internal/operator/progress"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -43,7 +43,7 @@ func TestNoNamePassesForALabelOfItsFile(t *testing.T) {
 }
 
 func TestWorkersAreSavedOnceTheDiskHasRoom(t *testing.T) {
-	for _, then := range []func(*seeds){func(*seeds) { time.Sleep(stream.Promise) }, (*seeds).flush} {
+	for _, then := range []func(*seeds){func(*seeds) { time.Sleep(stream.DeliveryDeadline) }, (*seeds).flush} {
 		synctest.Test(t, func(t *testing.T) {
 			var room atomic.Bool
 			s := &seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: func(path string, text []byte) error {
@@ -54,7 +54,7 @@ func TestWorkersAreSavedOnceTheDiskHasRoom(t *testing.T) {
 			}}
 			go s.keepSaving(t.Context())
 			saveTwoWorkers(s, "billing")
-			time.Sleep(2 * stream.Promise)
+			time.Sleep(2 * stream.DeliveryDeadline)
 			synctest.Wait()
 			room.Store(true)
 			then(s)

@@ -8,14 +8,14 @@ import (
 	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/base/trace"
 	"tidewater.example/tidewater/internal/client/subscribe"
-	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/dissemination/relay"
+	"tidewater.example/tidewater/internal/fleet"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/operator/fleet"
-	"tidewater.example/tidewater/internal/operator/progress"
-	"tidewater.example/tidewater/internal/server/node"
+	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/node/trace"
+	"tidewater.example/tidewater/internal/server/relay"
 )
 
 // Config describes a receiver.

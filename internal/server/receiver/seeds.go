@@ -9,12 +9,12 @@ import (
 	"strings"
 	"sync"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/bounded"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -145,7 +145,7 @@ func (s *seeds) save(name string, text []byte) {
 
 // keepSaving repeats the writes that have failed, until the context ends.
 func (s *seeds) keepSaving(ctx context.Context) {
-	for wake.After(ctx, stream.Promise/2) == nil {
+	for wake.After(ctx, stream.DeliveryDeadline/2) == nil {
 		s.saveAgain()
 	}
 }
@@ -169,7 +169,7 @@ func writeFile(path string, text []byte) error {
 
 // flush waits a moment for what is yet to be saved.
 func (s *seeds) flush() {
-	ctx, cancel := context.WithTimeout(context.Background(), stream.Promise)
+	ctx, cancel := context.WithTimeout(context.Background(), stream.DeliveryDeadline)
 	defer cancel()
 	s.saveAgain()
 	s.awaitSaved(ctx)

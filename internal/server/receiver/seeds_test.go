@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 func TestAHungDiskHoldsUpNoNewsOfTheCores(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 // The pause between two listings of the folder is restPerFile for each file, about a hundred
 // times what listing it takes, but at most watchFilesAtLeast.
-const restPerFile, watchFilesAtLeast = time.Millisecond, 5 * stream.Promise
+const restPerFile, watchFilesAtLeast = time.Millisecond, 5 * stream.DeliveryDeadline
 
 func (s *Steward) watchFiles(ctx context.Context) {
 	var due, rereadDue time.Time

@@ -7,8 +7,8 @@ import (
 	"context"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/assert"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -22,12 +22,12 @@ func (s *Steward) storeFills(ctx context.Context) {
 		assert.That(len(runs) == 1, "the machine waits for each fill")
 		if err := s.Log.Fill(runs[0]...); err != nil {
 			s.Logger.Error("could not repair a block", "block", runs[0][0].Number, "error", err)
-			_ = s.Tasks.Sleep(ctx, stream.Promise/2) // The next take meets its error.
+			_ = s.Tasks.Sleep(ctx, stream.DeliveryDeadline/2) // The next take meets its error.
 		} else {
 			s.Logger.Warn("fetched damaged blocks from the other cores", "from", runs[0][0].Number, "count", len(runs[0]))
 		}
 		if s.Log.Doubts() { // A fault that passes must not fill the disk with second copies.
-			_ = s.Tasks.Sleep(ctx, stream.Promise/2) // The next take meets its error.
+			_ = s.Tasks.Sleep(ctx, stream.DeliveryDeadline/2) // The next take meets its error.
 		}
 		s.Mutex.Lock()
 		s.Machine.Filled()
@@ -41,7 +41,7 @@ func (s *Steward) rereadHoles() (due time.Time) {
 	if err := s.Log.Reread(began); err != nil {
 		s.Logger.Warn("could not read the log's holes again", "error", err)
 	}
-	return s.Tasks.Now().Add(max(s.Tasks.Now().Sub(began), stream.Promise/2))
+	return s.Tasks.Now().Add(max(s.Tasks.Now().Sub(began), stream.DeliveryDeadline/2))
 }
 
 // coverHoles asks for a checkpoint after a hole that lasts. Without one a start would rewind
@@ -49,7 +49,7 @@ func (s *Steward) rereadHoles() (due time.Time) {
 func (s *Steward) coverHoles(ctx context.Context) {
 	for covered := uint64(0); s.Tasks.Sleep(ctx, choresEvery) == nil; {
 		last := s.Log.Uncovered()
-		if last > covered && s.Decide(ctx, facts.Checkpoint{}) == nil {
+		if last > covered && s.Decide(ctx, metadata.Checkpoint{}) == nil {
 			covered = last
 		}
 	}
@@ -65,7 +65,7 @@ func (s *Steward) storeCheckpoints(ctx context.Context) {
 		for _, checkpoint := range waiting {
 			if err := s.Log.AddCheckpoint(checkpoint); err != nil {
 				s.Logger.Warn("could not store a checkpoint", "error", err)
-				_ = s.Tasks.Sleep(ctx, stream.Promise/2) // The next take meets its error.
+				_ = s.Tasks.Sleep(ctx, stream.DeliveryDeadline/2) // The next take meets its error.
 				s.checkpoints.Put(waiting[len(waiting)-1])
 				break
 			}

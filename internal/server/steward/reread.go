@@ -48,7 +48,7 @@ func (s *Steward) reread(ctx context.Context, round uint64) bool {
 	defer cancel()
 	s.Logger.Info("reading the log and the snapshots before another core leaves")
 	for errors.Is(s.Scrub(ctx), repair.ErrUnread) { // No other step that fails keeps a block from being read.
-		if s.Tasks.Sleep(ctx, stream.Promise) != nil {
+		if s.Tasks.Sleep(ctx, stream.DeliveryDeadline) != nil {
 			return false
 		}
 	}

@@ -5,17 +5,17 @@ package steward
 import (
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // Seats is a list of cores, in which those that the log gives no address have the configured one,
 // and spares have their own.
 type Seats struct {
-	facts.Cores
+	metadata.Cores
 	// Told is the list as the machine has it, with its spares.
-	Told   facts.Cores
+	Told   metadata.Cores
 	Spares record.Spares
 	// Unrecorded are the places whose spares the log has yet to take. moved says
 	// that one of those is elsewhere than the log or the configuration has its core.
@@ -29,7 +29,7 @@ type Seats struct {
 func SeatsOf(machine *paxos.Node, founders []string) *Seats {
 	list := *machine.Cores()
 	s := &Seats{Cores: list, Told: list}
-	s.Listed = slices.ContainsFunc(list.Seats[:], func(s facts.Seat) bool { return s.Address != "" })
+	s.Listed = slices.ContainsFunc(list.Seats[:], func(s metadata.Seat) bool { return s.Address != "" })
 	if !s.Listed {
 		for place, address := range founders {
 			s.Seats[place].Address = address
@@ -48,7 +48,7 @@ func SeatsOf(machine *paxos.Node, founders []string) *Seats {
 }
 
 // Addresses returns those of the seats for which keep is true.
-func (s *Seats) Addresses(keep func(record.Core, facts.Seat) bool) (all []string) {
+func (s *Seats) Addresses(keep func(record.Core, metadata.Seat) bool) (all []string) {
 	for place, seat := range s.Seats {
 		if seat.Address != "" && keep(record.Core(place), seat) {
 			all = append(all, seat.Address)
@@ -59,7 +59,7 @@ func (s *Seats) Addresses(keep func(record.Core, facts.Seat) bool) (all []string
 
 // Public returns the addresses that receivers and clients should learn, if the log has any.
 func (s *Seats) Public() []string {
-	return s.Addresses(func(_ record.Core, seat facts.Seat) bool { return s.Listed && !seat.Leaving })
+	return s.Addresses(func(_ record.Core, seat metadata.Seat) bool { return s.Listed && !seat.Leaving })
 }
 
 func (s *Steward) seats() *Seats {

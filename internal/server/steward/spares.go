@@ -7,12 +7,12 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-const recordEvery = stream.Promise / 2
+const recordEvery = stream.DeliveryDeadline / 2
 
 // recordSpares has the log take spares.
 // From then on clients learn their addresses, and their certificates' no longer count.
@@ -29,7 +29,7 @@ func (s *Steward) recordSpares(ctx context.Context) {
 		case s.Tasks.Now().Sub(idleAt) > changePatience && !slices.Contains(list.Unrecorded, s.Keeper.Self.Core):
 			err = s.recordAsConfigured(ctx, list)
 		}
-		_, overtaken := errors.AsType[*facts.RefusedError](err)
+		_, overtaken := errors.AsType[*metadata.RefusedError](err)
 		if err != nil && !overtaken && ctx.Err() == nil && err.Error() != logged {
 			logged = err.Error()
 			s.Logger.Warn("cannot put a spare's address in the list of cores, so clients do not learn it", "error", err)
@@ -45,14 +45,14 @@ func (s *Steward) recordAddresses(ctx context.Context, list *Seats) error {
 		}
 	}
 	if !list.Listed {
-		all := list.Addresses(func(record.Core, facts.Seat) bool { return true })
+		all := list.Addresses(func(record.Core, metadata.Seat) bool { return true })
 		if err := s.CheckConfiguredAlike(ctx, all); err != nil {
 			return err
 		}
 	}
 	next := list.Cores
 	next.Generation++
-	return s.Decide(ctx, facts.Reseat{Cores: next})
+	return s.Decide(ctx, metadata.Reseat{Cores: next})
 }
 
 // recordAsConfigured leaves all addresses to the configurations, since the spares are where those say.
@@ -62,5 +62,5 @@ func (s *Steward) recordAsConfigured(ctx context.Context, list *Seats) error {
 	for _, place := range list.Unrecorded {
 		next.Seats[place].Since = list.Seats[place].Since
 	}
-	return s.Decide(ctx, facts.Reseat{Cores: next})
+	return s.Decide(ctx, metadata.Reseat{Cores: next})
 }

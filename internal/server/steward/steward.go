@@ -1,4 +1,4 @@
-// Package steward is a core's work beside ordering commands. It sees motions through, repairs the log, changes
+// Package steward is a core's work beside ordering commands. It sees metadata changes through, repairs the log, changes
 // the list of cores, and gives the keeper of snapshots and trims what that needs of agreement.
 //
 // It has no socket, and waits only through a task.Scheduler, so the server and the simulator both run it whole.
@@ -10,19 +10,19 @@ import (
 	"log/slog"
 	"sync"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/base/task"
-	"tidewater.example/tidewater/internal/storage/snapshot"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
+	"tidewater.example/tidewater/internal/server/retention"
+	"tidewater.example/tidewater/internal/server/snapshot"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // choresEvery is how often each chore looks for work.
-const choresEvery = stream.Promise / 8
+const choresEvery = stream.DeliveryDeadline / 8
 
 // Config describes a Steward.
 type Config struct {
@@ -37,7 +37,7 @@ type Config struct {
 	Wake func()
 	// Away says why the core cannot tell how far the log reaches, and is empty if it can. Its caller holds Mutex.
 	Away func() string
-	// AwaitFormat returns nil once the log is in a format in which motions may be proposed. Without it, any will do.
+	// AwaitFormat returns nil once the log is in a format in which metadata changes may be proposed. Without it, any will do.
 	AwaitFormat func(context.Context) error
 	// Founders is as for SeatsOf.
 	Founders []string
@@ -51,7 +51,7 @@ type Steward struct {
 	// Keeper is for the caller to run.
 	Keeper *snapshot.Keeper
 
-	motions     motions
+	metaChanges metaChanges
 	checkpoints *task.Queue[record.Checkpoint]
 	fills       *task.Queue[[]stream.Block]
 	// rereadIn is the last round in which all was read for a removal. Mutex guards it.
@@ -67,18 +67,18 @@ type Steward struct {
 func New(config Config, host snapshot.Host) *Steward {
 	s := &Steward{
 		Config:      config,
-		motions:     motions{changed: make(chan struct{})},
+		metaChanges: metaChanges{changed: make(chan struct{})},
 		checkpoints: task.NewQueue[record.Checkpoint](config.Tasks),
 		fills:       task.NewQueue[[]stream.Block](config.Tasks),
 	}
 	s.life, s.end = context.WithCancelCause(context.Background())
 	s.Keeper = snapshot.New(snapshot.Config{
 		Host: host, Tasks: s.Tasks, Logger: s.Logger, Log: s.Log,
-		Docket: s.Sequencer.Docket(), Recovering: !s.Machine.View().Me().Sure,
-		Stored: s.StoredFacts, Decide: s.Decide, Away: s.away, Survey: s.survey,
+		MetaTable: s.Sequencer.MetaTable(), Recovering: !s.Machine.View().Me().Recovered,
+		Stored: s.StoredMetadata, Decide: s.Decide, Away: s.away, Survey: s.survey,
 	})
 	s.Machine.AwaitSnapshots(s.Keeper.Inventory().OwesMajority)
-	s.Machine.CountSnapshots(func(owed facts.Snapshot) bool {
+	s.Machine.CountSnapshots(func(owed metadata.Snapshot) bool {
 		awaited, _ := s.Machine.View().Awaited()
 		list := s.Machine.Cores()
 		leaving := awaited.Where(func(c record.Core) bool { return list.Seats[c].Leaving })
@@ -109,8 +109,8 @@ func (s *Steward) mayDecide() error {
 	return nil
 }
 
-func (s *Steward) survey() trim.Survey {
+func (s *Steward) survey() retention.Survey {
 	s.Mutex.Lock()
 	defer s.Mutex.Unlock()
-	return trim.Take(s.Machine)
+	return retention.Take(s.Machine)
 }

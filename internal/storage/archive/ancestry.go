@@ -14,7 +14,7 @@ import (
 
 func (a *Archive) historyOf(ctx context.Context, e *epoch, tip branchName) (*History, error) {
 	h, err := e.latest(ctx, tip)
-	if err == nil && h.End.NextIndex < e.Charter.Epoch.FirstIndex { // Writers have yet to copy the restored log.
+	if err == nil && h.End.NextIndex < e.Bootstrap.Epoch.FirstIndex { // Writers have yet to copy the restored log.
 		var inherited *History
 		inherited, err = a.inheritedBy(ctx, e)
 		if inherited != nil && inherited.End.Block > h.End.Block {
@@ -45,8 +45,8 @@ func (a *Archive) ancestor(of *epoch, number uint64) (_ epochFolder, found bool)
 
 // inheritedBy returns a restored epoch's history as far as any of its ancestors has that, or nil.
 func (a *Archive) inheritedBy(ctx context.Context, child *epoch) (longest *History, _ error) {
-	shared, restored := child.Charter.Epoch.FirstIndex, child.Charter.Opener.Branch
-	for fork := range child.Charter.Epoch.Forks {
+	shared, restored := child.Bootstrap.Epoch.FirstIndex, child.Bootstrap.Opener.Branch
+	for fork := range child.Bootstrap.Epoch.Forks {
 		shared = min(shared, fork.FirstIndex)
 		folder, found := a.ancestor(child, fork.Parent)
 		if !found || (longest != nil && longest.End.NextIndex >= shared) {
@@ -139,7 +139,7 @@ func (h *History) partsUpTo(end Point) (parts []part) {
 // a block in common. That need not be its parent, since a restore may go back behind where that begins.
 func (a *Archive) joinAncestor(ctx context.Context, h *History) (joined bool, _ error) {
 	child := h.parts[0].epoch
-	if h.Oldest.Block == 0 || h.Oldest.NextIndex > child.Charter.Epoch.FirstIndex {
+	if h.Oldest.Block == 0 || h.Oldest.NextIndex > child.Bootstrap.Epoch.FirstIndex {
 		return false, nil
 	}
 	for _, folder := range slices.Backward(a.before(child)) {
@@ -147,7 +147,7 @@ func (a *Archive) joinAncestor(ctx context.Context, h *History) (joined bool, _ 
 		if err != nil && !isA[*DamageError](err) { // Damage must not keep readers from the later epoch.
 			return false, err
 		}
-		if slices.Contains(slices.Collect(child.Charter.Epoch.Sharing(h.Oldest.NextIndex)), folder.Epoch) {
+		if slices.Contains(slices.Collect(child.Bootstrap.Epoch.Sharing(h.Oldest.NextIndex)), folder.Epoch) {
 			h.lostPast = cmp.Or(h.lostPast, err)
 		}
 		if older != nil {
@@ -189,8 +189,8 @@ func (a *Archive) leadingTo(ctx context.Context, folder epochFolder, h *History)
 	if (err != nil && !isA[*DamageError](err)) || differ(theirs, common) {
 		return nil, err
 	}
-	// If its copy of the block is lost, the charter's word must do. Readers then meet the loss, and no false start.
-	recalled := slices.Collect(h.parts[0].Charter.Epoch.Sharing(common.NextIndex()))
+	// If its copy of the block is lost, the bootstrap record's word must do. Readers then meet the loss, and no false start.
+	recalled := slices.Collect(h.parts[0].Bootstrap.Epoch.Sharing(common.NextIndex()))
 	if theirs != common && !slices.Contains(recalled, folder.Epoch) {
 		return nil, nil
 	}

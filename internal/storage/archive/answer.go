@@ -8,7 +8,7 @@ import (
 	"context"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 )
 
 // Finding says that the archive with an id has a log's commands before NextIndex, but for those that it has given up.
@@ -16,7 +16,7 @@ type Finding struct {
 	ID string
 	// Epoch and Branch are the log's.
 	Epoch, Branch, NextIndex uint64
-	// Arrives is as in facts.ConfirmArchive.
+	// Arrives is as in metadata.ConfirmArchive.
 	Arrives bool
 }
 
@@ -33,7 +33,7 @@ func (w *Writer) answer(ctx context.Context) error {
 		return nil
 	}
 	standing, err := w.Registry.Standing(ctx, w.id)
-	if err == nil && standing.Question != (facts.Question{}) {
+	if err == nil && standing.Question != (metadata.Question{}) {
 		err = w.answerQuestion(ctx, standing.Question)
 	}
 	if err == nil {
@@ -42,7 +42,7 @@ func (w *Writer) answer(ctx context.Context) error {
 	return err
 }
 
-func (w *Writer) answerQuestion(ctx context.Context, q facts.Question) error {
+func (w *Writer) answerQuestion(ctx context.Context, q metadata.Question) error {
 	wasAway := time.Since(w.answeredAt) > 2*noteEvery
 	found, err := w.find(ctx, q.LastIndex)
 	if err != nil {
@@ -60,7 +60,7 @@ func (w *Writer) find(ctx context.Context, lastIndex uint64) (Finding, error) {
 	if err != nil {
 		return Finding{}, err
 	}
-	found := Finding{ID: w.id, Epoch: manifest.Charter.Epoch.Number, Branch: head.Last.Branch.Number, NextIndex: head.Oldest.FirstIndex}
+	found := Finding{ID: w.id, Epoch: manifest.Bootstrap.Epoch.Number, Branch: head.Last.Branch.Number, NextIndex: head.Oldest.FirstIndex}
 	e, err := (&Archive{store: w.Store}).openEpoch(ctx, manifest.folder())
 	if isMissing(err) { // No writer has run since a restore.
 		return found, nil

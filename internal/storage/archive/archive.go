@@ -8,8 +8,8 @@ import (
 	"path"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -108,13 +108,13 @@ func listWithReceipts[Name comparable](ctx context.Context, s Store, folder stri
 	return slices.Compact(names), err
 }
 
-// buffers are where an object is read and unpacked. They may be used again once its content is done with.
-type buffers struct{ packed, plain []byte }
+// buffers are where an object is read and decompressed. They may be used again once its content is done with.
+type buffers struct{ compressed, plain []byte }
 
 // readObject reads, unwraps and decodes an object that must exist.
 func readObject[T any](ctx context.Context, s Store, name string, b *buffers, decode func(Signed) (T, error),
 ) (value T, _ error) {
-	object, err := get(ctx, s, name, b.packed)
+	object, err := get(ctx, s, name, b.compressed)
 	if err != nil {
 		return value, missed(name, err)
 	}
@@ -123,7 +123,7 @@ func readObject[T any](ctx context.Context, s Store, name string, b *buffers, de
 		return value, &RefusedError{err}
 	}
 	if err == nil {
-		b.packed, b.plain = object, signed.Content
+		b.compressed, b.plain = object, signed.Content
 		value, err = decode(signed)
 	}
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -79,7 +79,7 @@ func (b *bed) Standing(context.Context, string) (archive.Standing, error) {
 
 func (b *bed) ConfirmOthers(context.Context, string) (bool, error) { return false, nil }
 
-func (b *bed) Confirm(context.Context, facts.Question, archive.Finding) error {
+func (b *bed) Confirm(context.Context, metadata.Question, archive.Finding) error {
 	return errors.New("nothing was asked")
 }
 

@@ -10,33 +10,33 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// packAhead is how many runs may be packed, or wait, while one is being stored.
-const packAhead = 2
+// compressAhead is how many runs may be compressed, or wait, while one is being stored.
+const compressAhead = 2
 
-// packed is a run that is ready to be stored.
-type packed struct {
+// compressed is a run that is ready to be stored.
+type compressed struct {
 	name           runName
 	previous, last stream.Header
 	object         []byte
 	err            error
 }
 
-func (s *session) pack(signed Signed) packed {
+func (s *session) compress(signed Signed) compressed {
 	r, err := s.decodeRun(signed)
 	if err != nil {
-		return packed{err: fmt.Errorf("a run as it came from the log: %w", err)}
+		return compressed{err: fmt.Errorf("a run as it came from the log: %w", err)}
 	}
 	if err := r.last().Format.Check(); err != nil {
-		return packed{err: &RefusedError{err}}
+		return compressed{err: &RefusedError{err}}
 	}
-	return packed{name: r.name(), previous: r.previous, last: r.last(), object: signed.wrapped(r.last().Format)}
+	return compressed{name: r.name(), previous: r.previous, last: r.last(), object: signed.wrapped(r.last().Format)}
 }
 
 // transfer has keep take the runs after a point, in order. Those that came whole are kept even if the
 // source then fails.
-func (s *session) transfer(ctx context.Context, after Point, lastBlock uint64, keep func(packed) error) error {
+func (s *session) transfer(ctx context.Context, after Point, lastBlock uint64, keep func(compressed) error) error {
 	group, reading := errgroup.WithContext(ctx)
-	queue := make(chan chan packed, packAhead)
+	queue := make(chan chan compressed, compressAhead)
 	group.Go(func() error {
 		for ready := range queue {
 			p := <-ready
@@ -50,10 +50,10 @@ func (s *session) transfer(ctx context.Context, after Point, lastBlock uint64, k
 		return nil
 	})
 	err := s.Source.Runs(reading, Range{s.Epoch, after.Block + 1, lastBlock}, func(signed Signed, _ uint64) error {
-		ready := make(chan packed, 1)
+		ready := make(chan compressed, 1)
 		select {
 		case queue <- ready:
-			go func() { ready <- s.pack(signed) }()
+			go func() { ready <- s.compress(signed) }()
 			return nil
 		case <-reading.Done():
 			return reading.Err()
@@ -72,7 +72,7 @@ func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, 
 	moved func(stream.Header), skip func(Gap, *LackError) error,
 ) error {
 	for at.Block < end.Block {
-		err := s.transfer(ctx, at, end.Block, func(p packed) error {
+		err := s.transfer(ctx, at, end.Block, func(p compressed) error {
 			if err := checkSequel(at, last, p); err != nil {
 				return err
 			}
@@ -100,7 +100,7 @@ func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, 
 }
 
 // checkSequel returns an error unless a run goes on from a point.
-func checkSequel(at Point, last stream.Header, p packed) error {
+func checkSequel(at Point, last stream.Header, p compressed) error {
 	switch {
 	case p.name.firstBlock == at.Block+1 && p.name.firstIndex == at.NextIndex && !differ(last, p.previous):
 		return nil

@@ -55,7 +55,7 @@ func (s *session) pastExplains(ctx context.Context, a *Archive, oldest Point) (b
 			return false, err
 		}
 	}
-	return len(earlier) > 0 && s.begins == (start{}) && oldest.NextIndex <= s.Charter.Epoch.FirstIndex, nil
+	return len(earlier) > 0 && s.begins == (start{}) && oldest.NextIndex <= s.Bootstrap.Epoch.FirstIndex, nil
 }
 
 // isNew reports whether the archive has never had a block. A copy may have been made into a store with the mark.

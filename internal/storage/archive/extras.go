@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -171,7 +171,7 @@ func (s *session) copySnapshot(ctx context.Context, snapshot stream.Snapshot) er
 	}
 	if err != nil {
 		return fmt.Errorf("cannot store the snapshot at index %d in %s: %w", snapshot.Index,
-			facts.LineName(snapshot.Application), err)
+			metadata.LineName(snapshot.Application), err)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 	"regexp"
 	"time"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // Folder is a Store in a file system.

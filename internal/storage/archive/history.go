@@ -9,7 +9,7 @@ import (
 	"iter"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -112,7 +112,7 @@ func (e *epoch) sequelOf(ctx context.Context, branch branchName) (branchName, er
 // readableHistory is historyOf, but does not let a restored epoch that has no start yet pass for an empty one.
 func (a *Archive) readableHistory(ctx context.Context, e *epoch, tip branchName) (*History, error) {
 	h, err := a.historyOf(ctx, e, tip)
-	if err == nil && e.begins == (start{}) && h.End.NextIndex < e.Charter.Epoch.FirstIndex {
+	if err == nil && e.begins == (start{}) && h.End.NextIndex < e.Bootstrap.Epoch.FirstIndex {
 		return nil, fmt.Errorf("in %s a writer has only begun the restored epoch %d: run 'tidewater archive' again, "+
 			"or name an earlier epoch, which 'tidewater verify --archive' lists", a.store, e.Epoch)
 	}
@@ -310,7 +310,7 @@ func (h *History) Checkpoint(ctx context.Context, name CheckpointName) (record.R
 	return h.parts[i].readCheckpoint(ctx, name)
 }
 
-// Snapshot opens one that the history's facts name. Reading fails before the end unless it has the right hash.
+// Snapshot opens one that the history's metadata names. Reading fails before the end unless it has the right hash.
 // The error matches fs.ErrNotExist if the archive lacks it: the cores may have replaced it while no writer ran.
 func (h *History) Snapshot(ctx context.Context, s stream.Snapshot) (io.ReadCloser, error) {
 	a, err := Open(ctx, h.parts[0].store)

@@ -9,14 +9,14 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // Log is the part of a store.Log that an archive is made from.
 type Log interface {
-	Charter() record.Charter
+	Bootstrap() record.Bootstrap
 	First() stream.Header
 	Oldest() stream.Header
 	Last() stream.Header
@@ -52,8 +52,8 @@ type RunSink interface {
 
 // Head implements Source. Only the caller can see to it that the log is current.
 func (s LogSource) Head(context.Context, bool) (Head, error) {
-	manifest := Manifest{Cluster: s.Cluster, Cores: s.Cores, Charter: s.Log.Charter()}
-	if manifest.Charter.Stage != record.Founded {
+	manifest := Manifest{Cluster: s.Cluster, Cores: s.Cores, Bootstrap: s.Log.Bootstrap()}
+	if manifest.Bootstrap.Stage != record.Founded {
 		return Head{}, errors.New("the log's core has not yet joined the others since it was formatted, restored or emptied")
 	}
 	if s.Credentials != nil {
@@ -94,7 +94,7 @@ func (s LogSource) sign(kind string, content []byte) (Signed, error) {
 }
 
 func (s LogSource) checkEpoch(epoch uint64) error {
-	if charter := s.Log.Charter(); charter.Stage != record.Founded || charter.Epoch.Number != epoch {
+	if bootstrap := s.Log.Bootstrap(); bootstrap.Stage != record.Founded || bootstrap.Epoch.Number != epoch {
 		return fmt.Errorf("the log is not of epoch %d", epoch)
 	}
 	return nil
@@ -178,7 +178,7 @@ func (s LogSource) streamRun(ctx context.Context, r Range, previous stream.Heade
 			break
 		}
 		if open.hasCommands && due.IsZero() { // If the cores stop, no block will come to end the run.
-			due = time.Now().Add(runSpan + stream.Promise)
+			due = time.Now().Add(runSpan + stream.DeliveryDeadline)
 		}
 		block, err = s.awaitBlock(ctx, block.Number+1, due)
 	}

@@ -11,10 +11,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -27,9 +27,9 @@ type need struct {
 
 func (n need) String() string {
 	if n.Index == 0 {
-		return facts.LineName(n.Application) + ", which has no snapshot,"
+		return metadata.LineName(n.Application) + ", which has no snapshot,"
 	}
-	return fmt.Sprintf("the snapshot at index %d in %s", n.Index, facts.LineName(n.Application))
+	return fmt.Sprintf("the snapshot at index %d in %s", n.Index, metadata.LineName(n.Application))
 }
 
 func (n need) strandedAt(oldest Point) error {
@@ -37,8 +37,8 @@ func (n need) strandedAt(oldest Point) error {
 		"after a restore; publish a later snapshot, or begin a new archive", n, n.from, oldest.NextIndex)
 }
 
-// needsOf returns what a restore to a moment with some facts needs, beside the blocks that lead there from a checkpoint.
-func needsOf(state facts.State) (needs []need) {
+// needsOf returns what a restore to a moment with some metadata needs, beside the blocks that lead there from a checkpoint.
+func needsOf(state metadata.State) (needs []need) {
 	for _, application := range state.Applications() {
 		line := state.Lines[application]
 		if len(line) == 0 {
@@ -58,22 +58,22 @@ func needOf(s stream.Snapshot, trimPoint uint64) need {
 	return need{s, s.Index + 1}
 }
 
-// factsAt returns those at a checkpoint or, by the blocks after that, at a later point.
-func (h *History) factsAt(ctx context.Context, from CheckpointName, at Point) (_ facts.State, err error) {
+// metadataAt returns those at a checkpoint or, by the blocks after that, at a later point.
+func (h *History) metadataAt(ctx context.Context, from CheckpointName, at Point) (_ metadata.State, err error) {
 	var checkpoint record.Rebase
 	if from.Block > 0 {
 		if checkpoint, err = h.Checkpoint(ctx, from); err != nil {
-			return facts.State{}, err
+			return metadata.State{}, err
 		}
 	}
 	next, stop := iter.Pull2(h.Blocks(ctx, pointOf(checkpoint.Header)))
 	defer stop()
 	state := record.State{Checkpoint: checkpoint.Header, Table: checkpoint.Table, Last: stream.Header{Number: at.Block}}
-	docket, err := sequencer.ReadDocket(state, func(uint64) (stream.Block, error) {
+	metaTable, err := sequencer.ReadTable(state, func(uint64) (stream.Block, error) {
 		block, err, _ := next()
 		return block, err
 	})
-	return docket.State, err
+	return metaTable.State, err
 }
 
 // rehearse notes what a restore of the history that counts would lack. A receipt cannot tell of that if it was
@@ -97,7 +97,7 @@ func (v *verifier) rehearse(ctx context.Context, store Store) error {
 	case h.First.Block > 0:
 		return &DamageError{h.parts[0].checkpoints(), fmt.Errorf("no checkpoint leads to block %d", h.End.Block)}
 	}
-	state, err := h.factsAt(ctx, from, h.End)
+	state, err := h.metadataAt(ctx, from, h.End)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,7 @@ package archive
 
 // Runs, checkpoints, manifests and ends have one wrapping:
 //
-//	"tidewater archive" | version | attestation as bytes | content, packed | CRC-32C of all that (4)
+//	"tidewater archive" | version | attestation as bytes | content, compressed | CRC-32C of all that (4)
 //
 // The version is the format of the object's newest block, and at least 5.
 // What a core attests begins with the object's kind, so none can pass for another.
@@ -16,17 +16,17 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 const (
 	magic = "tidewater archive"
-	// packBytes is how much is packed at a time.
-	packBytes = 1 << 20
+	// compressBytes is how much is compressed at a time.
+	compressBytes = 1 << 20
 
 	runKind, checkpointKind, manifestKind = "run\x00", "checkpoint\x00", "manifest\x00"
 )
@@ -51,14 +51,14 @@ type Signed struct{ Content, Attestation []byte }
 func (s Signed) wrapped(format stream.Format) []byte {
 	b := codec.AppendUint([]byte(magic), max(format, stream.Format5))
 	b = codec.AppendBytes(b, s.Attestation)
-	var packer pack.Packer
-	for slice := range slices.Chunk(s.Content, packBytes) {
-		b = packer.Append(b, slice, pack.Tight)
+	var compressor compress.Compressor
+	for slice := range slices.Chunk(s.Content, compressBytes) {
+		b = compressor.Append(b, slice, compress.Tight)
 	}
 	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
-// unwrap unpacks an object, into buffer if that has room.
+// unwrap decompresses an object, into buffer if that has room.
 func unwrap(object, buffer []byte) (s Signed, err error) {
 	end := len(object) - crc32.Size
 	if end < 0 || crc32.Checksum(object[:end], castagnoli) != binary.LittleEndian.Uint32(object[end:]) {
@@ -72,7 +72,7 @@ func unwrap(object, buffer []byte) (s Signed, err error) {
 		return s, err
 	}
 	s.Attestation = bytes.Clone(in.Bytes())
-	s.Content, err = pack.Unpack(buffer[:0], in.Rest(), maxObjectBytes)
+	s.Content, err = compress.Decompress(buffer[:0], in.Rest(), maxObjectBytes)
 	return s, errors.Join(err, in.Close())
 }
 
@@ -86,25 +86,25 @@ type Manifest struct {
 	Cluster string
 	// Cores is how many founded the cluster.
 	Cores int
-	// Charter is the log's. It has the epoch, and the authority's manifest of it.
-	Charter record.Charter
+	// Bootstrap is the log's. It has the epoch, and the authority's manifest of it.
+	Bootstrap record.Bootstrap
 	// Authority is the certificate of the cluster's authority, in DER. It is empty if the objects are not signed.
 	Authority []byte
 
 	checker *identity.Checker // nil without an Authority
 }
 
-func (m Manifest) folder() epochFolder { return epochFolder(m.Charter.ID()) }
+func (m Manifest) folder() epochFolder { return epochFolder(m.Bootstrap.ID()) }
 
 func (m Manifest) encode() []byte {
 	b := codec.AppendUint(codec.AppendBytes(nil, m.Cluster), m.Cores)
-	return codec.AppendBytes(m.Charter.Append(b), m.Authority)
+	return codec.AppendBytes(m.Bootstrap.Append(b), m.Authority)
 }
 
 func decodeManifest(s Signed) (m Manifest, err error) {
 	in := codec.NewReader(s.Content)
 	m = Manifest{
-		Cluster: string(in.Bytes()), Cores: in.Int(record.MaxCores), Charter: record.ReadCharter(in), Authority: in.Bytes(),
+		Cluster: string(in.Bytes()), Cores: in.Int(record.MaxCores), Bootstrap: record.ReadBootstrap(in), Authority: in.Bytes(),
 	}
 	err = in.Close()
 	if err == nil && len(m.Authority) > 0 {
@@ -133,7 +133,7 @@ func (m Manifest) decodeCheckpoint(s Signed) (record.Rebase, error) {
 	in := codec.NewReader(s.Content)
 	epoch := in.Uint()
 	checkpoint := record.Rebase{Header: stream.ReadHeader(in), Table: in.Rest()}
-	if in.Close() != nil || epoch != m.Charter.Epoch.Number {
+	if in.Close() != nil || epoch != m.Bootstrap.Epoch.Number {
 		return checkpoint, errMisnamed
 	}
 	_, err := m.signerOf(statement(checkpointKind, s.Content), s.Attestation)

@@ -13,7 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// readAhead is how many runs are fetched, unpacked and checked at once.
+// readAhead is how many runs are fetched, decompressed and checked at once.
 const readAhead = 6
 
 // fetched is a step with its run, or with why that cannot be had.

@@ -56,9 +56,9 @@ func (s *session) expireEarlierEpochs(ctx context.Context, pass expiry, h *Histo
 		return err
 	}
 	var shared []need
-	if h.End.NextIndex < s.Charter.Epoch.FirstIndex ||
+	if h.End.NextIndex < s.Bootstrap.Epoch.FirstIndex ||
 		slices.ContainsFunc(inUse, func(snapshot stream.Snapshot) bool { return !slices.Contains(stored, snapshot) }) {
-		shared = []need{{from: s.Charter.Epoch.FirstIndex}}
+		shared = []need{{from: s.Bootstrap.Epoch.FirstIndex}}
 		for _, snapshot := range inUse {
 			shared = append(shared, needOf(snapshot, 0))
 		}
@@ -87,7 +87,7 @@ func (s *session) expireEarlierEpochs(ctx context.Context, pass expiry, h *Histo
 // needsSince adds to some needs those of all moments since a checkpoint.
 func (h *History) needsSince(ctx context.Context, since CheckpointName, given []need) ([]need, error) {
 	e := h.parts[0].epoch
-	state, err := h.factsAt(ctx, since, since.Point)
+	state, err := h.metadataAt(ctx, since, since.Point)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func (h *History) expire(ctx context.Context, pass expiry, given []need) error {
 	}
 	e, cut := h.parts[0].epoch, names[len(names)-1]
 	assert.That(cut.epoch == e.epochFolder && cut.Block <= h.End.Block, "the retention cuts within what an epoch has")
-	state, err := h.factsAt(ctx, cut, cut.Point)
+	state, err := h.metadataAt(ctx, cut, cut.Point)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 	// A run with commands ends with the first block after a multiple of runSpan, one without after a multiple
 	// of idleRunSpan, and any at runBytes. All that follows from the log, so writers soon make the same runs
 	// wherever they began.
-	runSpan     = 2 * stream.Promise
+	runSpan     = 2 * stream.DeliveryDeadline
 	idleRunSpan = 15 * runSpan
 	runBytes    = 32 << 20
 )
@@ -65,7 +65,7 @@ func (m Manifest) decodeRun(s Signed) (r run, err error) {
 	if in.Close() != nil || len(r.blocks) == 0 || r.blocks[0].Branch != r.last().Branch {
 		return r, errors.New("its blocks are malformed")
 	}
-	if epoch != m.Charter.Epoch.Number {
+	if epoch != m.Bootstrap.Epoch.Number {
 		return r, errMisnamed
 	}
 	r.signer, err = m.signerOf(digest.statement(), s.Attestation)

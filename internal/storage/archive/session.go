@@ -60,7 +60,7 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 		err = w.identify(ctx)
 	}
 	if errors.Is(err, errOtherID) && w.claimed.Load() > 1 &&
-		w.Registry.Report(ctx, w.id, manifest.Charter.Epoch.Number, stream.Header{}, err.Error()) == nil {
+		w.Registry.Report(ctx, w.id, manifest.Bootstrap.Epoch.Number, stream.Header{}, err.Error()) == nil {
 		w.claimed.Store(0)
 	}
 	if err != nil {
@@ -268,7 +268,7 @@ func (s *session) joinedToPast(ctx context.Context, a *Archive, begins start) (s
 	if past == nil || past.End.Block >= begins.oldest.Block {
 		return begins, err
 	}
-	if past.End.NextIndex == begins.oldest.NextIndex && begins.oldest.Block < s.Charter.Opener.Number {
+	if past.End.NextIndex == begins.oldest.NextIndex && begins.oldest.Block < s.Bootstrap.Opener.Number {
 		last := past.parts[len(past.parts)-1] // It may have the empty blocks that the restore kept.
 		if run, err := last.lastRun(ctx, last.of); err != nil || run.end.Block >= begins.oldest.Block {
 			return begins, err
@@ -287,7 +287,7 @@ func (s *session) holdSource(ctx context.Context, isFirstEpoch bool) error {
 		return nil
 	}
 	// Restored cores recall how far it had come in the epoch before. A new archive must not report, or it would seem emptied.
-	if s.Charter.Epoch.Parent != 0 && (!isFirstEpoch || s.claimed.Load() > 0) {
+	if s.Bootstrap.Epoch.Parent != 0 && (!isFirstEpoch || s.claimed.Load() > 0) {
 		if err := s.report(ctx, stream.Header{}, ""); err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 )
 
 // answerForAll is answer for a single run.
@@ -32,7 +32,7 @@ func (w *Writer) answerForAll(ctx context.Context) error {
 }
 
 // AnswerFor answers the question of the archive with an id, if a store is the very one that this writer has registered.
-func (w *Writer) AnswerFor(ctx context.Context, id string, q facts.Question) error {
+func (w *Writer) AnswerFor(ctx context.Context, id string, q metadata.Question) error {
 	w.id = id
 	place, err := w.placeOf(ctx, id)
 	if err != nil {

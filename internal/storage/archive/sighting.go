@@ -1,7 +1,7 @@
 package archive
 
 // A snapshot's index does not say when it counted, since one may be published at an old index. So a writer notes
-// when it finds one in use. If the facts at a later checkpoint do not name it, it had gone by then.
+// when it finds one in use. If the metadata at a later checkpoint do not name it, it had gone by then.
 
 import (
 	"context"
@@ -16,7 +16,7 @@ const sightingsFolder = "sightings"
 // sighting is a time by which a snapshot was published.
 type sighting struct {
 	time stream.Time
-	// inUse says that the facts named it then. Otherwise it was only found in the archive, with no sighting.
+	// inUse says that the metadata named it then. Otherwise it was only found in the archive, with no sighting.
 	inUse bool
 }
 

@@ -1,6 +1,6 @@
 package archive
 
-// A snapshot's object is its chunks, each packed and after its length (4). The facts in the
+// A snapshot's object is its chunks, each compressed and after its length (4). The metadata in the
 // signed blocks have its SHA-256, so it needs no signature of its own.
 
 import (
@@ -16,7 +16,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 var errWrongHash = errors.New("its bytes do not have the snapshot's SHA-256")
@@ -61,10 +61,10 @@ func (r *chunkReader) advance() ([]byte, error) {
 	return r.render(chunk), nil
 }
 
-// packSnapshot turns a snapshot's bytes into its object's.
-func packSnapshot(s stream.Snapshot, plain io.Reader) io.Reader {
-	chunk, packed := make([]byte, stream.ChunkBytes), make([]byte, 4)
-	var packer pack.Packer
+// compressSnapshot turns a snapshot's bytes into its object's.
+func compressSnapshot(s stream.Snapshot, plain io.Reader) io.Reader {
+	chunk, compressed := make([]byte, stream.ChunkBytes), make([]byte, 4)
+	var compressor compress.Compressor
 	return &chunkReader{
 		snapshot: s, hash: sha256.New(), wrong: errWrongHash,
 		next: func(place int) ([]byte, error) {
@@ -72,16 +72,16 @@ func packSnapshot(s stream.Snapshot, plain io.Reader) io.Reader {
 			return chunk[:n], err
 		},
 		render: func(chunk []byte) []byte {
-			packed = packer.Append(packed[:4], chunk, pack.Tight)
-			binary.LittleEndian.PutUint32(packed, uint32(len(packed)-4))
-			return packed
+			compressed = compressor.Append(compressed[:4], chunk, compress.Tight)
+			binary.LittleEndian.PutUint32(compressed, uint32(len(compressed)-4))
+			return compressed
 		},
 	}
 }
 
 // putSnapshot stores one, and closes its content.
 func (e *epoch) putSnapshot(ctx context.Context, s stream.Snapshot, content io.ReadCloser) error {
-	return errors.Join(e.store.Put(ctx, e.snapshot(s), packSnapshot(s, content), -1), content.Close())
+	return errors.Join(e.store.Put(ctx, e.snapshot(s), compressSnapshot(s, content), -1), content.Close())
 }
 
 // openSnapshot reads one from an epoch's folder.
@@ -91,19 +91,19 @@ func openSnapshot(ctx context.Context, store Store, e epochFolder, s stream.Snap
 		return nil, err
 	}
 	damaged := &DamageError{e.snapshot(s), errWrongHash}
-	chunk, packed := make([]byte, stream.ChunkBytes), make([]byte, 2*stream.ChunkBytes)
+	chunk, compressed := make([]byte, stream.ChunkBytes), make([]byte, 2*stream.ChunkBytes)
 	next := func(int) ([]byte, error) {
 		var length uint32
 		if err := binary.Read(object, binary.LittleEndian, &length); err != nil {
 			return nil, err
 		}
-		if length > uint32(len(packed)) {
+		if length > uint32(len(compressed)) {
 			return nil, damaged
 		}
-		if _, err := io.ReadFull(object, packed[:length]); err != nil {
+		if _, err := io.ReadFull(object, compressed[:length]); err != nil {
 			return nil, err
 		}
-		plain, err := pack.Unpack(chunk[:0], packed[:length], len(chunk))
+		plain, err := compress.Decompress(chunk[:0], compressed[:length], len(chunk))
 		if err != nil {
 			return nil, damaged
 		}

@@ -39,7 +39,7 @@ type Head struct {
 	// First and Oldest have the Number and FirstIndex of its first block, and of the first that readers may have.
 	First, Oldest stream.Header
 	Last          stream.Header
-	// Snapshots are those that the facts name.
+	// Snapshots are those that the metadata names.
 	Snapshots []stream.Snapshot
 	// Replaced are those that the cores keep only for archives.
 	Replaced []stream.Snapshot
@@ -50,7 +50,7 @@ type Head struct {
 // Epoch returns the log's.
 func (h Head) Epoch() (stream.Epoch, error) {
 	manifest, err := decodeManifest(h.Manifest)
-	return manifest.Charter.Epoch, err
+	return manifest.Bootstrap.Epoch, err
 }
 
 // ErrNoSnapshot says that some core lacks a snapshot, and that no other has sent it.

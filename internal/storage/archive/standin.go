@@ -53,8 +53,8 @@ func (p *part) withoutStandIns(ctx context.Context, gap Gap) Gap {
 
 // shares reports whether two epochs are known to have the same commands before an index.
 func (e *epoch) shares(other *epoch, index uint64) bool {
-	ours := slices.Collect(e.Charter.Epoch.Sharing(index))
-	for number := range other.Charter.Epoch.Sharing(index) {
+	ours := slices.Collect(e.Bootstrap.Epoch.Sharing(index))
+	for number := range other.Bootstrap.Epoch.Sharing(index) {
 		if slices.Contains(ours, number) {
 			return true
 		}
@@ -65,10 +65,10 @@ func (e *epoch) shares(other *epoch, index uint64) bool {
 // firstAdded returns the block that opens one of two epochs, if that was restored from the other, and else 0.
 func (e *epoch) firstAdded(other *epoch) uint64 {
 	switch {
-	case e.Charter.Epoch.Parent == other.Epoch:
-		return e.Charter.Opener.Number
-	case other.Charter.Epoch.Parent == e.Epoch:
-		return other.Charter.Opener.Number
+	case e.Bootstrap.Epoch.Parent == other.Epoch:
+		return e.Bootstrap.Opener.Number
+	case other.Bootstrap.Epoch.Parent == e.Epoch:
+		return other.Bootstrap.Opener.Number
 	default:
 		return 0
 	}

@@ -36,7 +36,7 @@ type Bucket interface {
 	HasObjects(ctx context.Context, name string) (bool, error)
 }
 
-// maxObjectBytes bounds every object but a snapshot, packed or not. Only a client table of format 4 comes near it.
+// maxObjectBytes bounds every object but a snapshot, compressed or not. Only a client table of format 4 comes near it.
 const maxObjectBytes = 512 << 20
 
 func put(ctx context.Context, s Store, name string, content []byte) error {

@@ -112,10 +112,10 @@ func (v *verifier) checkEpoch(ctx context.Context, e *epoch) error {
 	if len(v.Epochs) > 0 && !bytes.Equal(v.Epochs[0].Authority, e.Authority) {
 		return &DamageError{e.manifest(), errors.New("it is of another cluster than the epochs before it")}
 	}
-	report := EpochReport{Manifest: e.Manifest, RestoredFrom: e.Charter.Epoch.Parent}
-	isRestored := func(l Line) bool { return l.Epoch == e.Charter.Opener.Branch.Number }
+	report := EpochReport{Manifest: e.Manifest, RestoredFrom: e.Bootstrap.Epoch.Parent}
+	isRestored := func(l Line) bool { return l.Epoch == e.Bootstrap.Opener.Branch.Number }
 	if slices.ContainsFunc(v.Epochs, func(r EpochReport) bool { return slices.ContainsFunc(r.Lines, isRestored) }) {
-		report.RestoredFrom = max(report.RestoredFrom, e.Charter.Opener.Branch.Number)
+		report.RestoredFrom = max(report.RestoredFrom, e.Bootstrap.Opener.Branch.Number)
 	}
 	lines, err := e.lines(ctx)
 	if err != nil {

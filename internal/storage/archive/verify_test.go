@@ -138,7 +138,7 @@ func TestASnapshotWithoutItsCommandsIsFound(t *testing.T) {
 	b := newFullBed(t)
 	b.log.MakeCheckpoint()
 	b.log.Grow(1, "a")
-	b.log.Trim(22) // The facts know of no trim, as after the retention of v0.4.0.
+	b.log.Trim(22) // The metadata know of no trim, as after the retention of v0.4.0.
 	b.write()
 	if err := b.verify().Err(); err == nil || !strings.Contains(err.Error(), "needs the commands from 21 on") {
 		t.Error(err)

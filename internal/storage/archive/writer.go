@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -20,11 +20,11 @@ import (
 const (
 	// A writer that has failed tries again after retryAfter. One that follows notes its progress
 	// every noteEvery, and looks for new snapshots and checkpoints as often.
-	retryAfter = stream.Promise / 2
-	noteEvery  = stream.Promise
+	retryAfter = stream.DeliveryDeadline / 2
+	noteEvery  = stream.DeliveryDeadline
 	// It looks for missing objects in up to one part in surveyShare of its time, and at most every surveyEvery.
 	surveyShare = 100
-	surveyEvery = 5 * stream.Promise
+	surveyEvery = 5 * stream.DeliveryDeadline
 )
 
 var (
@@ -74,7 +74,7 @@ type Registry interface {
 	// Standing returns what the cluster holds of an archive, which is nothing unless that is registered.
 	Standing(ctx context.Context, id string) (Standing, error)
 	// Confirm answers a question with what the writer has found in its store since. The cores then delete that.
-	Confirm(ctx context.Context, q facts.Question, found Finding) error
+	Confirm(ctx context.Context, q metadata.Question, found Finding) error
 	// ConfirmOthers answers for the other archives of a cluster in format 6, and reports whether any had a question.
 	ConfirmOthers(ctx context.Context, id string) (asked bool, _ error)
 	// NoteCopies says that an archive has some of a Head's replaced snapshots.
@@ -88,7 +88,7 @@ type Standing struct {
 	// Reported says that a writer has ever reported, even if it has taken its claim back.
 	Reported bool
 	// Question is zero unless a deletion waits for the writer.
-	Question facts.Question
+	Question metadata.Question
 }
 
 func (w *Writer) logger() *slog.Logger { return cmp.Or(w.Logger, slog.New(slog.DiscardHandler)) }
@@ -155,7 +155,7 @@ type trouble struct {
 }
 
 func (t *trouble) note(err error) {
-	const repeatEvery = 15 * stream.Promise
+	const repeatEvery = 15 * stream.DeliveryDeadline
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err == nil {

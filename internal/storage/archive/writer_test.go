@@ -34,7 +34,7 @@ func TestAnArchiveHasAllThatARestoreNeeds(t *testing.T) {
 	if pem := must(must(archive.Open(t.Context(), b.store))(t).Revocations(t.Context()))(t); !bytes.Equal(pem, b.core.Revocations()) {
 		t.Errorf("the revocations are %q", pem)
 	}
-	if reach, _ := b.reported(); reach != b.log.Last() || h.Charter != b.log.Charter() || h.Cluster != b.core.Cluster() {
+	if reach, _ := b.reported(); reach != b.log.Last() || h.Bootstrap != b.log.Bootstrap() || h.Cluster != b.core.Cluster() {
 		t.Errorf("reported %+v of %+v", reach, h.Manifest)
 	}
 }

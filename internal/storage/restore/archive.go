@@ -10,7 +10,7 @@ import (
 	"iter"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -35,7 +35,7 @@ func OpenArchive(ctx context.Context, objects archive.Store, h *archive.History)
 			return nil, err
 		}
 	}
-	s.Report.Charter = h.Charter
+	s.Report.Bootstrap = h.Bootstrap
 	names, err := h.Checkpoints(ctx)
 	for _, name := range names {
 		read := func(ctx context.Context) (record.Rebase, error) { return h.Checkpoint(ctx, name) }

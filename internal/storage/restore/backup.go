@@ -11,11 +11,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -156,7 +156,7 @@ func rehearse(ctx context.Context, backup archive.Store, end stream.Header) erro
 
 // makeRoom lets the core free what has been copied, until ctx ends or the rest takes too much of its disk.
 func makeRoom(ctx context.Context, view *store.View, copied *atomic.Uint64) error {
-	for wake.After(ctx, stream.Promise/2) == nil {
+	for wake.After(ctx, stream.DeliveryDeadline/2) == nil {
 		crowds, err := view.Release(copied.Load())
 		if crowds || err != nil {
 			return cmp.Or(err, ErrOutrun)

@@ -63,7 +63,7 @@ func (c Committed) Read(ctx context.Context, q archive.Query) iter.Seq2[stream.B
 				return
 			}
 		}
-		if err := report.EndError(c.history.Charter.Epoch, accepted); err != nil {
+		if err := report.EndError(c.history.Bootstrap.Epoch, accepted); err != nil {
 			yield(stream.Block{}, err)
 		}
 	}

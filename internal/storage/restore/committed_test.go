@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
@@ -15,36 +15,36 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-func TestARestoreToAnIndexUndoesAMotionInTheSameBlock(t *testing.T) {
+func TestARestoreToAnIndexUndoesAMetaChangeInTheSameBlock(t *testing.T) {
 	kept := func(sameBlock, checkpointed bool) bool {
 		r := newRig(t)
-		var proposer facts.Proposer
-		r.must(proposer.Propose(r.seq.Last().Number, facts.Finalize{Format: stream.Format6}, r.must))
-		motion := proposer.Take(r.seq.Docket())
+		var proposer metadata.Proposer
+		r.must(proposer.Propose(r.seq.Last().Number, metadata.Finalize{Format: stream.Format6}, r.must))
+		metaChange := proposer.Take(r.seq.MetaTable())
 		if sameBlock {
-			r.decide(append(r.batch(), motion...), true)
+			r.decide(append(r.batch(), metaChange...), true)
 		} else {
 			r.grow(1)
-			r.decide(motion, true)
+			r.decide(metaChange, true)
 		}
 		if checkpointed {
 			r.checkpoint()
 		}
-		if r.seq.Docket().State.Format != stream.Format6 {
-			t.Fatal("the motion has not passed")
+		if r.seq.MetaTable().State.Format != stream.Format6 {
+			t.Fatal("the metadata change has not passed")
 		}
 		_, err := r.restore(restore.Until{Index: 3}, restore.Refuse, "/data")
 		r.must(err)
 		log, state := r.open("/restored")
 		defer func() { r.must(log.Close()) }()
-		docket, err := sequencer.ReadDocket(state, log.ReadBlock)
+		metaTable, err := sequencer.ReadTable(state, log.ReadBlock)
 		r.must(err)
-		return docket.State.Format == stream.Format6
+		return metaTable.State.Format == stream.Format6
 	}
 	for _, sameBlock := range []bool{false, true} {
 		for _, checkpointed := range []bool{false, true} {
 			if kept(sameBlock, checkpointed) {
-				t.Errorf("the restore keeps a motion after its last command; in its block: %v, with a checkpoint: %v", sameBlock, checkpointed)
+				t.Errorf("the restore keeps a metadata change after its last command; in its block: %v, with a checkpoint: %v", sameBlock, checkpointed)
 			}
 		}
 	}

@@ -6,7 +6,7 @@
 // Why a restored log is a true start of its history:
 //   - All sources are of one epoch. The one in the latest branch leads, and another gives only blocks of that branch's past.
 //   - Among the disks' accepts, the highest ballot stands: see accepts.go.
-//   - It ends at a block that a checkpoint leads to without a hole, so its sessions and facts are those of that moment.
+//   - It ends at a block that a checkpoint leads to without a hole, so its sessions and metadata is those of that moment.
 //   - The new epoch parts from the old at the last command that a source proves decided, or at the chosen one.
 //   - It is read back before it counts, and whatever it lacks takes the operator's consent.
 //   - It follows from the sources and the limit alone, so all cores get the same.

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -43,10 +43,10 @@ func (u Until) String() string {
 	return u.Time.UTC().Format(time.RFC3339Nano)
 }
 
-// ending is the last block of a restored log, and the facts after it.
+// ending is the last block of a restored log, and the metadata after it.
 type ending struct {
-	last  stream.Header
-	facts facts.State
+	last     stream.Header
+	metadata metadata.State
 	// shortened is that block, cut after the command at which the log is to end.
 	shortened stream.Block
 	// stoppedBy is the hole after it, if that is why the log ends there.
@@ -82,7 +82,7 @@ func (l line) findEnding(ctx context.Context, until Until, limits sequencer.Limi
 		return e, fmt.Errorf("the log has nothing from before %v", until)
 	}
 	state := record.State{Checkpoint: from.Header, Table: from.Table, Last: e.last}
-	// A block that ends with that command is cut too, since a motion may follow it there.
+	// A block that ends with that command is cut too, since a metadata change may follow it there.
 	if until.Index != 0 {
 		e.shortened, err = l.shorten(ctx, state, until.Index, cmp.Or(limits, sequencer.DefaultLimits))
 		if err != nil {
@@ -92,13 +92,13 @@ func (l line) findEnding(ctx context.Context, until Until, limits sequencer.Limi
 	}
 	next, stop := l.pull(ctx, from.Header)
 	defer stop()
-	docket, err := sequencer.ReadDocket(state, func(number uint64) (stream.Block, error) {
+	metaTable, err := sequencer.ReadTable(state, func(number uint64) (stream.Block, error) {
 		if number == e.shortened.Number {
 			return e.shortened, nil
 		}
 		return next(number)
 	})
-	e.facts = docket.State
+	e.metadata = metaTable.State
 	return e, err
 }
 
@@ -120,7 +120,7 @@ func (l line) checkpointBefore(ctx context.Context, until Until) (record.Rebase,
 	return record.Rebase{}, fmt.Errorf("the log is %w: no checkpoint is left from which its blocks follow", store.ErrDamaged)
 }
 
-// readOn finds the last block that a checkpoint leads to. After a hole neither the sessions nor the facts are known.
+// readOn finds the last block that a checkpoint leads to. After a hole neither the sessions nor the metadata is known.
 func (l line) readOn(ctx context.Context, checkpoint stream.Header, until Until) (ending, error) {
 	e := ending{last: checkpoint}
 	for block, err := range l.blocks(ctx, endOf(checkpoint)) {

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -105,7 +105,7 @@ func TestACutBetweenFramesAfterTheLastNoteTakesConsent(t *testing.T) {
 	}
 }
 
-func TestAnIntactDiskTakesConsentOnlyFromAPowerCutUntilItsCoreIsSure(t *testing.T) {
+func TestAnIntactDiskTakesConsentOnlyFromAPowerCutUntilItsCoreIsRecovered(t *testing.T) {
 	r := newRig(t)
 	run := func() {
 		r.must(r.log.NoteReach())
@@ -129,7 +129,7 @@ func TestAnIntactDiskTakesConsentOnlyFromAPowerCutUntilItsCoreIsSure(t *testing.
 
 	r.start()
 	run()
-	r.must(r.log.Append([]record.Record{record.Sure(true)}))
+	r.must(r.log.Append([]record.Record{record.Recovered(true)}))
 	r.fs.Kill()
 	r.restores(1, 12, whole, "/data")
 }
@@ -147,7 +147,7 @@ func TestASourceFromBeforeATrimAtACheckpointIsNoDamage(t *testing.T) {
 
 func TestADiskOfFormat6WithoutItsNoteTakesConsent(t *testing.T) {
 	r := newRig(t)
-	r.move(facts.Finalize{Format: stream.Format6})
+	r.move(metadata.Finalize{Format: stream.Format6})
 	r.grow(1)
 	r.must(r.log.NoteReach())
 	r.restores(1, 3, whole, "/data")

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/storage/store"
 )
 
@@ -21,11 +21,11 @@ func (ExpiredError) Is(target error) bool { return target == store.ErrDamaged }
 
 // checkExpired is for a log that has the commands from oldest on.
 func (j *job) checkExpired(oldest uint64) error {
-	bridges := func(s facts.Snapshot) bool { return s.Index+1 >= oldest }
-	if slices.ContainsFunc(j.facts.Snapshots(), bridges) || bridges(j.legacy()) {
+	bridges := func(s metadata.Snapshot) bool { return s.Index+1 >= oldest }
+	if slices.ContainsFunc(j.metadata.Snapshots(), bridges) || bridges(j.legacy()) {
 		return nil
 	}
-	if kept := max(j.facts.TrimPoint(), 1); kept < oldest && slices.ContainsFunc(j.parts, part.isArchive) {
+	if kept := max(j.metadata.TrimPoint(), 1); kept < oldest && slices.ContainsFunc(j.parts, part.isArchive) {
 		return ExpiredError{kept, oldest}
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"iter"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -67,9 +67,9 @@ func partOf(s *Source, span store.Span) part {
 func join(ctx context.Context, sources []*Source) (line, error) {
 	var parts []part
 	for _, s := range sources {
-		if epoch := sources[0].Report.Charter.Epoch; s.Report.Charter.Epoch != epoch {
+		if epoch := sources[0].Report.Bootstrap.Epoch; s.Report.Bootstrap.Epoch != epoch {
 			return line{}, fmt.Errorf("%s is of epoch %d, and %s of %d, so a format or a restore lies between them; give only one",
-				sources[0].name, epoch.Number, s.name, s.Report.Charter.Epoch.Number)
+				sources[0].name, epoch.Number, s.name, s.Report.Bootstrap.Epoch.Number)
 		}
 		p, err := withoutOverruled(ctx, partOf(s, s.span()), sources)
 		if err != nil {

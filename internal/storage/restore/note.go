@@ -12,9 +12,9 @@ import (
 	"fmt"
 	"io"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
 	"tidewater.example/tidewater/internal/base/bounded"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -28,8 +28,8 @@ type note struct {
 	Spans               []notedSpan
 	Oldest, Last, End   header
 	Whole, Current      bool
-	Legacy              facts.Snapshot
-	Snapshots, Stranded []facts.Snapshot
+	Legacy              metadata.Snapshot
+	Snapshots, Stranded []metadata.Snapshot
 	TrimPoint           uint64
 	Leftover            bool
 	Lost, BadSnapshot   string

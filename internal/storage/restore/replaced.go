@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -24,7 +24,7 @@ type ReplacedError struct {
 func (e ReplacedError) Error() string {
 	if e.oldest > 0 {
 		return fmt.Sprintf("in %s the snapshot at index %d was published later, and is undone. No source has the commands before %d, "+
-			"so new depots cannot start until you publish one", facts.LineName(e.Snapshot.Application), e.Snapshot.Index, e.oldest)
+			"so new depots cannot start until you publish one", metadata.LineName(e.Snapshot.Application), e.Snapshot.Index, e.oldest)
 	}
 	if e.unarchived {
 		return fmt.Sprintf("the snapshot at index %d is not in the archive: no writer copied it while the cores had it",
@@ -50,8 +50,8 @@ func (l line) explainReplaced(ctx context.Context, err error) error {
 }
 
 // checkUndone returns an error for each application whose snapshots a restore undoes, if it cannot undo the trims that
-// those have allowed. The restored log has the facts state, and the commands from oldest on.
-func (l line) checkUndone(state facts.State, oldest uint64) (err error) {
+// those have allowed. The restored log has the metadata state, and the commands from oldest on.
+func (l line) checkUndone(state metadata.State, oldest uint64) (err error) {
 	if oldest <= max(state.TrimPoint(), 1) {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (s *Source) shouldHave(ctx context.Context, snapshot stream.Snapshot) bool 
 	if s.isArchive() {
 		return !s.reader.(archiveReader).history.NeverStored(ctx, snapshot)
 	}
-	counts := func(own facts.Snapshot) bool { return own.Snapshot == snapshot }
+	counts := func(own metadata.Snapshot) bool { return own.Snapshot == snapshot }
 	return s.Report.Lost != nil || slices.ContainsFunc(s.Report.Snapshots, counts)
 }
 

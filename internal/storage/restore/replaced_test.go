@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -92,7 +92,7 @@ func TestARestoreThatUndoesASnapshotButNotItsTrimTakesConsent(t *testing.T) {
 	r.must(err)
 	r.checkpoint()
 	r.grow(1)
-	r.move(facts.Publish{Snapshot: facts.Snapshot{Snapshot: s}, Kept: true})
+	r.move(metadata.Publish{Snapshot: metadata.Snapshot{Snapshot: s}, Kept: true})
 	r.trim(4)
 	r.grow(1)
 	r.backUp("/backup")

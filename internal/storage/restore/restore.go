@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -40,7 +40,7 @@ func (r Restore) Run(ctx context.Context) (store.Report, error) {
 		if cluster := s.Report.Identity.Cluster; cluster != r.Cluster {
 			return store.Report{}, fmt.Errorf("%s: %w: it belongs to cluster %q, not %q", s.name, store.ErrIdentity, cluster, r.Cluster)
 		}
-		if s.Report.Charter.Stage != record.Founded {
+		if s.Report.Bootstrap.Stage != record.Founded {
 			return store.Report{}, fmt.Errorf("%s: %w", s.name, store.ErrUnfounded)
 		}
 	}
@@ -76,7 +76,7 @@ func (j *job) run(ctx context.Context) (_ store.Report, err error) {
 			return store.Report{}, err
 		}
 	}
-	parent := j.parts[0].Report.Charter
+	parent := j.parts[0].Report.Bootstrap
 	report, err := j.draft.End(j.last, parent.Epoch.Restored(j.shared().NextIndex), parent.ClientLead(), j.legacy())
 	if err != nil {
 		return store.Report{}, err
@@ -97,13 +97,13 @@ func (j *job) run(ctx context.Context) (_ store.Report, err error) {
 func (j *job) shared() archive.Point { return earlier(endOf(j.last), j.proven) }
 
 // legacy returns the snapshot of format 2, if it counts at the end.
-func (j *job) legacy() facts.Snapshot {
+func (j *job) legacy() metadata.Snapshot {
 	for _, p := range j.parts {
-		if j.facts.Inherited < p.legacy.Index && p.legacy.Index < j.last.NextIndex() {
+		if j.metadata.Inherited < p.legacy.Index && p.legacy.Index < j.last.NextIndex() {
 			return p.legacy
 		}
 	}
-	return facts.Snapshot{}
+	return metadata.Snapshot{}
 }
 
 // copyAside copies the logs that were set aside, unless a trim has passed them or another source has filled the gap.
@@ -113,7 +113,7 @@ func (j *job) copyAside(ctx context.Context) error {
 		for _, span := range p.spans[:len(p.spans)-1] {
 			aside := partOf(p.Source, span)
 			aside.first, aside.end = later(aside.first, copied), earlier(aside.end, j.first)
-			if aside.end.Block <= aside.first.Block || aside.end.NextIndex <= j.facts.DeletedBefore() {
+			if aside.end.Block <= aside.first.Block || aside.end.NextIndex <= j.metadata.DeletedBefore() {
 				continue
 			}
 			if err := j.draft.Begin(following(aside.first), following(aside.first)); err != nil {
@@ -133,7 +133,7 @@ func (j *job) copyLog(ctx context.Context) error {
 	log := j.within(j.line)
 	oldest := earlier(j.shared(), j.oldest)
 	for _, c := range slices.Backward(log.checkpoints) {
-		trimmed := c.Block <= oldest.Block || (c.NextIndex <= j.facts.DeletedBefore() && c.Block <= j.shared().Block)
+		trimmed := c.Block <= oldest.Block || (c.NextIndex <= j.metadata.DeletedBefore() && c.Block <= j.shared().Block)
 		if !trimmed {
 			continue
 		}
@@ -208,7 +208,7 @@ func (j *job) copyCheckpoint(ctx context.Context, c checkpoint) error {
 
 // copySnapshots copies those that count at the end. The report tells of any that no source has.
 func (j *job) copySnapshots(ctx context.Context) error {
-	wanted := j.facts.Snapshots()
+	wanted := j.metadata.Snapshots()
 	if legacy := j.legacy(); legacy.Index > 0 {
 		wanted = append(wanted, legacy)
 	}
@@ -247,7 +247,7 @@ func (j *job) describe(ctx context.Context, r *store.Report) {
 	}
 	if j.stoppedBy == nil && endOf(j.last) != j.end {
 		if j.legacy().Index == 0 {
-			r.BadSnapshot = errors.Join(r.BadSnapshot, j.checkUndone(j.facts, r.Oldest.FirstIndex))
+			r.BadSnapshot = errors.Join(r.BadSnapshot, j.checkUndone(j.metadata, r.Oldest.FirstIndex))
 		}
 		return // It was to end sooner than the sources do, so their ends do not matter.
 	}

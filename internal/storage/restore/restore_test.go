@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
@@ -36,8 +36,8 @@ func TestARestoreEndsAtAnyCommandOrTime(t *testing.T) {
 	r.backUp("/backup")
 	for _, from := range []string{"/data", "/backup"} {
 		for last := uint64(1); last <= 18; last++ {
-			if report := r.restores(1, last, restore.Until{Index: last}, from); report.Charter.Epoch.FirstIndex != last+1 {
-				t.Fatalf("up to %d, the epoch is %+v", last, report.Charter.Epoch)
+			if report := r.restores(1, last, restore.Until{Index: last}, from); report.Bootstrap.Epoch.FirstIndex != last+1 {
+				t.Fatalf("up to %d, the epoch is %+v", last, report.Bootstrap.Epoch)
 			}
 		}
 		for _, block := range r.blocks[2:] {
@@ -85,15 +85,15 @@ func TestALogThatIsTrimmedToItsEndIsRestored(t *testing.T) {
 func TestALogWithOnlyAcceptsIsRestored(t *testing.T) {
 	r := newRig(t)
 	empty, _ := r.open("/empty")
-	r.must(empty.SetCharter(r.log.Charter()))
+	r.must(empty.SetBootstrap(r.log.Bootstrap()))
 	r.must(empty.NoteReach())
 	r.log = empty
 	r.must(r.seq.Rebase(stream.Header{}, nil))
 	r.decide(sequencer.EncodeBatch([]sequencer.Submitted{opening("outbox")}, 0), false)
 	_, err := r.restore(whole, restore.Refuse, "/empty")
 	r.must(err)
-	if log, _ := r.open("/restored"); log.Charter().Epoch.FirstIndex != 1 {
-		t.Errorf("the epoch is %+v", log.Charter().Epoch)
+	if log, _ := r.open("/restored"); log.Bootstrap().Epoch.FirstIndex != 1 {
+		t.Errorf("the epoch is %+v", log.Bootstrap().Epoch)
 	}
 }
 
@@ -112,9 +112,9 @@ func TestSourcesFillEachOthersHoles(t *testing.T) {
 	r.restores(1, 72, restore.Until{Index: 72}, "/backup")
 
 	one, other := r.restores(1, 102, whole, "/backup", "/data"), r.restores(1, 102, whole, "/data", "/backup")
-	other.Charter.Founders = one.Charter.Founders // Each log has an id of its own.
-	if one.Charter.Origin() != other.Charter.Origin() || one.Charter.Epoch.FirstIndex != 100 {
-		t.Errorf("the two orders give %+v and %+v", one.Charter, other.Charter)
+	other.Bootstrap.Founders = one.Bootstrap.Founders // Each log has an id of its own.
+	if one.Bootstrap.Origin() != other.Bootstrap.Origin() || one.Bootstrap.Epoch.FirstIndex != 100 {
+		t.Errorf("the two orders give %+v and %+v", one.Bootstrap, other.Bootstrap)
 	}
 }
 
@@ -167,9 +167,9 @@ func TestADisksAcceptsGiveWayToTheBlocksThatWereDecided(t *testing.T) {
 func TestSourcesOfTwoEpochsAreNotJoined(t *testing.T) {
 	r := newRig(t)
 	r.backUp("/backup")
-	charter := r.log.Charter()
-	charter.Epoch.Number++
-	r.must(r.log.SetCharter(charter))
+	bootstrap := r.log.Bootstrap()
+	bootstrap.Epoch.Number++
+	r.must(r.log.SetBootstrap(bootstrap))
 	r.refuses("give only one", whole, "/backup", "/data")
 }
 

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -45,7 +45,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, fs: faultfs.NewMemory(rand.New(rand.NewPCG(1, 2))), blocks: make([]stream.Block, 1), word: "command"}
 	r.must(store.Format(r.fs, "/data", id))
 	r.start()
-	r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}))
+	r.must(r.log.SetBootstrap(record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}))
 	opened := r.decide(sequencer.EncodeBatch([]sequencer.Submitted{opening("outbox")}, 0), true)[0]
 	r.origin = sequencer.Origin{Client: opened.Client, Name: "billing", From: owner, Turn: opened.Turn}
 	return r
@@ -128,11 +128,11 @@ func (r *rig) checkpoint() {
 	r.must(r.log.AddCheckpoint(record.Checkpoint{Header: r.seq.Last(), Table: r.seq.Table}))
 }
 
-func (r *rig) move(motion facts.Motion) {
-	var proposer facts.Proposer
-	r.must(proposer.Propose(r.seq.Last().Number, motion, r.must))
-	r.decide(proposer.Take(r.seq.Docket()), true)
-	proposer.Settle(r.seq.Docket(), false)
+func (r *rig) move(metaChange metadata.Change) {
+	var proposer metadata.Proposer
+	r.must(proposer.Propose(r.seq.Last().Number, metaChange, r.must))
+	r.decide(proposer.Take(r.seq.MetaTable()), true)
+	proposer.Settle(r.seq.MetaTable(), false)
 }
 
 // publish makes a snapshot of the last command count.
@@ -140,12 +140,12 @@ func (r *rig) publish() stream.Snapshot {
 	s, err := r.log.WriteSnapshot(r.seq.LastIndex(), strings.NewReader("state"),
 		func(int64) int64 { return 0 }, func(stream.Snapshot) error { return nil })
 	r.must(err)
-	r.move(facts.Publish{Snapshot: facts.Snapshot{Snapshot: s}, Kept: true})
+	r.move(metadata.Publish{Snapshot: metadata.Snapshot{Snapshot: s}, Kept: true})
 	return s
 }
 
 func (r *rig) trim(before uint64) {
-	r.move(facts.Trim{Before: before, PastSnapshot: true})
+	r.move(metadata.Trim{Before: before, PastSnapshot: true})
 	r.checkpoint()
 	r.must(r.log.Trim(before))
 }

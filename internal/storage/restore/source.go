@@ -7,11 +7,11 @@ import (
 	"io/fs"
 	"iter"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -25,7 +25,7 @@ type Source struct {
 	name string
 	// spans has the logs that were set aside, and then the log.
 	spans       []store.Span
-	legacy      facts.Snapshot
+	legacy      metadata.Snapshot
 	checkpoints []checkpoint
 	// votes are those after its last decided block, by rising slot.
 	votes []store.Vote

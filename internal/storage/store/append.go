@@ -8,9 +8,9 @@ import (
 	"slices"
 	"syscall"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/assert"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -34,7 +34,7 @@ var errNoBatch = errors.New("a batch that the log does not hold")
 
 // batch is a batch that records may refer to.
 type batch struct {
-	entries, packed []byte
+	entries, compressed []byte
 	// kind and at are those of its item in the segment being written.
 	kind kind
 	at   span
@@ -106,16 +106,16 @@ func (w *writer) sortedBatches() []record.BatchID {
 
 func (w *writer) addBatch(b record.Batch) {
 	k, data := kindBatch, b.Entries
-	if b.Packed != nil {
-		k, data = kindPackedBatch, b.Packed
+	if b.Compressed != nil {
+		k, data = kindCompressedBatch, b.Compressed
 	}
 	at := w.frame.add(k, b.ID.Append(nil), data)
-	w.batches[b.ID] = batch{entries: b.Entries, packed: b.Packed, kind: k, at: at, usedBytes: w.batches[b.ID].usedBytes}
+	w.batches[b.ID] = batch{entries: b.Entries, compressed: b.Compressed, kind: k, at: at, usedBytes: w.batches[b.ID].usedBytes}
 	w.tally.stored += int64(at.length)
 }
 
 func (w *writer) batchOf(id record.BatchID) record.Batch {
-	return record.Batch{ID: id, Entries: w.batches[id].entries, Packed: w.batches[id].packed}
+	return record.Batch{ID: id, Entries: w.batches[id].entries, Compressed: w.batches[id].compressed}
 }
 
 // addBlock adds the block after the last.
@@ -189,10 +189,10 @@ func (l *Log) append(records []record.Record) error {
 	if err := l.names.err(); err != nil {
 		return l.distrust(err)
 	}
-	sure := false
+	recovered := false
 	for _, r := range records {
-		if s, ok := r.(record.Sure); ok {
-			sure = bool(s)
+		if s, ok := r.(record.Recovered); ok {
+			recovered = bool(s)
 		}
 		if err := l.makeRoom(); err != nil {
 			return err
@@ -201,7 +201,7 @@ func (l *Log) append(records []record.Record) error {
 			return err
 		}
 	}
-	if err := l.flush(); err != nil || !sure {
+	if err := l.flush(); err != nil || !recovered {
 		return err
 	}
 	return errors.Join(l.mark.keep(l.w.synced), l.reached.advance(l.w.synced, true))
@@ -254,7 +254,7 @@ func (l *Log) add(r record.Record) error {
 	case record.Voter:
 		w.voter = r
 		w.frame.add(kindVoter, appendVoter(nil, r))
-	case record.Sure:
+	case record.Recovered:
 		if !r {
 			return l.mark.remove()
 		}

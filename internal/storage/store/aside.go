@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 

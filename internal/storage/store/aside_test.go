@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -30,7 +30,7 @@ func (r *rig) exportsUpTo(dir string, from, next uint64) {
 
 func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
-		r.must(r.log.SetCharter(epoch70))
+		r.must(r.log.SetBootstrap(epoch70))
 		r.fill(r.rng.IntN(60))
 		r.checkpoint()
 		r.must(r.log.Trim(r.rng.Uint64N(r.log.Last().NextIndex())))

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -44,7 +44,7 @@ func (r *rig) export(dir string, from uint64, visit func(stream.Epoch, stream.Bl
 
 func TestCopyOfABackupThatLacksItsEndIsRefused(t *testing.T) {
 	eachSeed(t, 200, func(r *rig) {
-		r.must(r.log.SetCharter(epoch70))
+		r.must(r.log.SetBootstrap(epoch70))
 		r.fill(30)
 		made, err := restoretest.Backup(r.fs, "/data", "/backup")
 		r.must(err)

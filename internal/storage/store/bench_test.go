@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -32,7 +32,7 @@ func appendBlocks(log *store.Log, count int) ([]time.Duration, error) {
 		ids := []record.BatchID{{Seq: n}}
 		h := stream.Header{Number: n, FirstIndex: n, Count: 1, LastSlot: n}
 		records := []record.Record{
-			record.Sure(true),
+			record.Recovered(true),
 			record.Batch{ID: ids[0], Entries: entries},
 			record.Accept{Slot: n, Value: record.Value{Batches: ids}},
 			record.Block{Header: h, Extents: []record.Extent{{Batch: ids[0], Length: len(entries)}}},

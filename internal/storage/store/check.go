@@ -9,7 +9,7 @@ import (
 	"io/fs"
 
 	"tidewater.example/tidewater/internal/base/bounded"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // maxMetaBytes holds the largest client table twice.

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 func TestMarkFolderThatOthersControlIsRefused(t *testing.T) {
@@ -54,7 +54,7 @@ func TestReadErrorAtTheStartIsDamage(t *testing.T) {
 			r.fs.PowerCut()
 		}
 		r.config.FS = worn
-		if state := r.open(); !before.matches(state) && (state.Sure || state.Voter.Whole) {
+		if state := r.open(); !before.matches(state) && (state.Recovered || state.Voter.Whole) {
 			r.t.Fatalf("found %+v, want %+v or a log that is not whole", state, before)
 		}
 		for _, n := range r.checkBlocks() {
@@ -114,7 +114,7 @@ func TestMarkLeftInAnotherFolderProvesNothing(t *testing.T) {
 			r.fill(1)
 		}
 		r.config.MarkDir = first
-		if state := r.restart(); state.Sure || !state.Voter.Whole {
+		if state := r.restart(); state.Recovered || !state.Voter.Whole {
 			t.Fatalf("after %d runs elsewhere: %+v", runs, state)
 		}
 	}

@@ -1,6 +1,6 @@
 package store
 
-// A checkpoint is the client table and the facts at the end of a block. Each has a file, which is equal on all cores.
+// A checkpoint is the client table and the metadata at the end of a block. Each has a file, which is equal on all cores.
 // The log keeps the newest two, and the first in each segment, so that a trim finds one close by wherever it lands.
 // A long log keeps fewer: see spacing.
 
@@ -11,10 +11,10 @@ import (
 	"slices"
 	"sort"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -13,7 +13,7 @@ func AsFormat4(files faultfs.Snapshot, patches []stream.Block) faultfs.Snapshot 
 	m, _ := decodeMeta(files[metaName])
 	b := codec.AppendBytes(codec.AppendUint([]byte(magic), 4), m.identity.Cluster)
 	b = codec.AppendUint(codec.AppendUint(b, m.identity.Core), m.identity.Cores)
-	b = m.charter.AppendFounding(codec.AppendBool(codec.AppendFixed(b, m.logID), false))
+	b = m.bootstrap.AppendFounding(codec.AppendBool(codec.AppendFixed(b, m.logID), false))
 	half := sealedHalf(stream.Header{}.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment))))
 	files[metaName] = slices.Concat(half, half)
 	for _, block := range patches {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 const copyChunkBytes = 4 << 20

@@ -10,15 +10,15 @@ import (
 	"io/fs"
 
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 const (
 	// currentName holds: a random number 8 | the last block's number | checksum 4.
 	currentName = "current"
-	lookEvery   = stream.Promise / 100
+	lookEvery   = stream.DeliveryDeadline / 100
 )
 
 // ErrStopped is AwaitCurrent's error for a folder from which no core runs.

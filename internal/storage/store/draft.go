@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"io"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 var errOwnDisk = fmt.Errorf("the new log is %w by the disk that it was written to; use another", ErrDamaged)
@@ -31,7 +31,7 @@ type Draft struct {
 	holes record.Holes
 	// replayBytes is the size of the blocks after the newest checkpoint.
 	replayBytes int64
-	packer      pack.Packer
+	compressor  compress.Compressor
 	finished    bool
 }
 
@@ -94,7 +94,7 @@ func (d *Draft) Append(block stream.Block) error {
 	if err := l.makeRoom(); err != nil {
 		return err
 	}
-	runs := pack.RunsOf(d.packer.Append(nil, block.Body, pack.Tight))
+	runs := compress.RunsOf(d.compressor.Append(nil, block.Body, compress.Tight))
 	if err := l.add(record.Block{Header: block.Header, Body: block.Body, Runs: runs}); err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func (d *Draft) AddSnapshot(s stream.Snapshot, content io.Reader) error {
 
 // End has the log end with a block, and go on in an epoch that has no number yet. It then reads all back from the disk.
 // lead is the ClientLead of the history that it goes on from.
-func (d *Draft) End(last stream.Header, epoch stream.Epoch, lead stream.ClientID, legacy facts.Snapshot) (Report, error) {
+func (d *Draft) End(last stream.Header, epoch stream.Epoch, lead stream.ClientID, legacy metadata.Snapshot) (Report, error) {
 	l := d.log
 	if err := d.rollAfter(last); err != nil {
 		return Report{}, err
@@ -168,7 +168,7 @@ func (d *Draft) End(last stream.Header, epoch stream.Epoch, lead stream.ClientID
 	opener.Lease, opener.Format, opener.Restores = last.Lease, max(last.Format, stream.Format5), last.Restores+1
 	l.meta = l.meta.holding(last.Format)
 	opener.LastClient = stream.ClientID(epoch.Parent) + lead + last.Format.RestoreClientGap()
-	l.meta.charter.Epoch, l.meta.charter.Opener, l.legacy = epoch, opener, legacy
+	l.meta.bootstrap.Epoch, l.meta.bootstrap.Opener, l.legacy = epoch, opener, legacy
 
 	written := newLog(l.fs, l.dir)
 	defer written.readers.close()
@@ -206,16 +206,16 @@ func (d *Draft) Close() error {
 
 // shortDraft returns why a restored log cannot be whole, if it ends before the restore did.
 func (l *Log) shortDraft() error {
-	charter := l.meta.charter
-	if charter.Stage == record.Founded || l.last.Number+1 >= charter.Opener.Number {
+	bootstrap := l.meta.bootstrap
+	if bootstrap.Stage == record.Founded || l.last.Number+1 >= bootstrap.Opener.Number {
 		return nil
 	}
-	return fmt.Errorf("the log was restored up to block %d, and ends at %d", charter.Opener.Number-1, l.last.Number)
+	return fmt.Errorf("the log was restored up to block %d, and ends at %d", bootstrap.Opener.Number-1, l.last.Number)
 }
 
 // CheckDraft refuses a draft of another release, which may have made another log of the same sources.
 func (l *Log) CheckDraft() error {
-	if m := l.currentMeta(); m.charter.Stage == record.Drafted && m.draftedBy != stream.Latest {
+	if m := l.currentMeta(); m.bootstrap.Stage == record.Drafted && m.draftedBy != stream.Latest {
 		return ErrOtherRelease
 	}
 	return nil

@@ -14,8 +14,8 @@ import (
 	"cmp"
 	"errors"
 
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -38,7 +38,7 @@ func (w *writer) votes() (votes []Vote) {
 // ending is where a restore of a log ends.
 type ending struct {
 	// stored is the log's last block, unless a hole follows the last checkpoint. Then it is the one before that hole,
-	// since neither the clients' numbers nor the facts are known after it.
+	// since neither the clients' numbers nor the metadata is known after it.
 	stored stream.Header
 	// unfinished are the blocks that the accepts after it make.
 	unfinished []stream.Block

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 

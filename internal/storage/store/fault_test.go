@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -84,11 +84,11 @@ func TestCrashesLoseNothing(t *testing.T) {
 					_, _, _ = store.Open(r.config)
 				}
 			}
-			if state := r.restart(); state.Sure == rebooted {
-				r.t.Fatalf("sure is %v, and rebooted is %v", state.Sure, rebooted)
+			if state := r.restart(); state.Recovered == rebooted {
+				r.t.Fatalf("sure is %v, and rebooted is %v", state.Recovered, rebooted)
 			}
 			r.checkIntact()
-			r.must(r.log.Append([]record.Record{record.Sure(true)}))
+			r.must(r.log.Append([]record.Record{record.Recovered(true)}))
 		}
 	})
 }
@@ -130,7 +130,7 @@ func (r *rig) checkFullDisk() {
 	if again := r.log.Append(nil); !errors.Is(err, syscall.ENOSPC) || !errors.Is(again, syscall.ENOSPC) {
 		r.t.Fatalf("got %v and then %v, want a full disk both times", err, again)
 	}
-	if !r.restart().Sure {
+	if !r.restart().Recovered {
 		r.t.Fatal("a full disk made the log unsure")
 	}
 	r.checkIntact()
@@ -144,7 +144,7 @@ func TestFailedSyncEndsTrust(t *testing.T) {
 		if err := r.log.Append(nil); !errors.Is(err, syscall.EIO) {
 			r.t.Fatalf("after a failed sync, Append returned %v", err)
 		}
-		if r.restart().Sure {
+		if r.restart().Recovered {
 			r.t.Fatal("sure after a failed sync")
 		}
 	})
@@ -168,14 +168,14 @@ func TestWhatAStartFindsAfterAFailedSyncLasts(t *testing.T) {
 				}
 			}
 			r.restart()
-			r.must(r.log.Append([]record.Record{record.Sure(true)}))
+			r.must(r.log.Append([]record.Record{record.Recovered(true)}))
 			r.fill(r.rng.IntN(3))
 			r.fs.DropCaches()
 			r.checkIntact()
 			[]func(){r.fs.Remount, r.fs.PowerCut}[r.rng.IntN(2)]()
 			r.restart()
 			r.checkIntact()
-			r.must(r.log.Append([]record.Record{record.Sure(true)}))
+			r.must(r.log.Append([]record.Record{record.Recovered(true)}))
 		}
 	})
 }
@@ -194,7 +194,7 @@ func TestFilesThatAStartFindsAfterAFailedSyncLast(t *testing.T) {
 			err = cmp.Or(err, r.log.Fill(r.blocks[n]))
 		}
 		for i := uint64(1); err == nil; i++ {
-			err = r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: i}})
+			err = r.log.SetBootstrap(record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: i}})
 		}
 		r.restart()
 		epoch, damaged := r.log.Epoch(), r.checkBlocks()
@@ -231,7 +231,7 @@ func TestFailedSyncOfTheFolderStopsTheLog(t *testing.T) {
 	wantError(t, r.write(), syscall.EIO)
 }
 
-func TestOldCopyIsNeverSure(t *testing.T) {
+func TestOldCopyIsNeverRecovered(t *testing.T) {
 	eachSeed(t, 100, func(r *rig) {
 		r.fill(r.rng.IntN(20))
 		old := r.fs.Snapshot("/data")
@@ -240,26 +240,26 @@ func TestOldCopyIsNeverSure(t *testing.T) {
 		newer := r.fs.Snapshot("/data")
 		r.fs.Kill()
 		r.fs.Replace("/data", old)
-		if state := r.open(); state.Sure || state.Voter.Whole || r.log.Damage() == nil {
+		if state := r.open(); state.Recovered || state.Voter.Whole || r.log.Damage() == nil {
 			r.t.Fatalf("an old copy opened as %+v", state)
 		}
 		// Once the old copy has recovered, the longer one is of another history.
-		r.must(r.log.Append([]record.Record{record.Voter{Whole: true}, record.Sure(true)}))
+		r.must(r.log.Append([]record.Record{record.Voter{Whole: true}, record.Recovered(true)}))
 		r.fs.Kill()
 		r.fs.Replace("/data", newer)
-		if r.open().Sure {
+		if r.open().Recovered {
 			r.t.Fatal("a copy of another history is sure")
 		}
 	})
 }
 
-func TestMarkFollowsSure(t *testing.T) {
+func TestMarkFollowsRecovered(t *testing.T) {
 	r := newRig(t, 1)
 	for _, want := range []bool{true, false, true} {
-		r.must(r.log.Append([]record.Record{record.Sure(want)}))
+		r.must(r.log.Append([]record.Record{record.Recovered(want)}))
 		r.fill(10)
 		for range 2 {
-			if got := r.restart().Sure; got != want {
+			if got := r.restart().Recovered; got != want {
 				t.Fatalf("sure is %v, want %v", got, want)
 			}
 		}
@@ -291,11 +291,11 @@ func TestDamageIsNeverSilent(t *testing.T) {
 		report, err := store.Verify(r.fs, "/data")
 		r.must(err)
 		state := r.open()
-		if !before.matches(state) && (state.Sure || state.Voter.Whole) {
+		if !before.matches(state) && (state.Recovered || state.Voter.Whole) {
 			r.t.Fatalf("found %+v, want %+v or a log that is not whole", state, before)
 		}
 		damaged := r.checkBlocks()
-		if len(damaged) > 0 && report.Err() == nil || state.Sure && uint64(len(damaged)) != report.DamagedBlocks {
+		if len(damaged) > 0 && report.Err() == nil || state.Recovered && uint64(len(damaged)) != report.DamagedBlocks {
 			r.t.Fatalf("blocks %v are damaged, and Verify said %+v", damaged, report)
 		}
 		for _, n := range damaged {
@@ -350,7 +350,7 @@ func TestDamageIsToldFromATornTailWithoutTheMark(t *testing.T) {
 		r.fs.PowerCut()
 		r.fs.Replace("/data", files)
 		files[name][at]--
-		if state := r.open(); state.Sure || state.Voter.Whole != (at >= lastFrame) {
+		if state := r.open(); state.Recovered || state.Voter.Whole != (at >= lastFrame) {
 			t.Fatalf("byte %d spoiled, last frame at %d: %+v", at, lastFrame, state)
 		}
 	}

@@ -15,9 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // isDamage tells what the disk does not give from a failure of the process, such as a lack of descriptors.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -84,7 +84,7 @@ func TestAStartWhoseStorageGoesAwayFailsAndLosesNothing(t *testing.T) {
 	}}
 	_, _, err := store.Open(config)
 	wantError(t, err, syscall.EIO)
-	if state := r.open(); !state.Sure {
+	if state := r.open(); !state.Recovered {
 		t.Fatalf("the next start finds %+v", state)
 	}
 	r.checkIntact()
@@ -146,7 +146,7 @@ func TestAStartLosesNothingWheneverItsStorageReturns(t *testing.T) {
 			if log, _, err := store.Open(config); err == nil {
 				r.must(log.Close())
 			}
-			if state := r.open(); !state.Sure {
+			if state := r.open(); !state.Recovered {
 				t.Fatalf("reads of %s failed for %d opens, and the next start finds %+v", suffix, opens, state)
 			}
 		}
@@ -174,7 +174,7 @@ func TestNoCheckpointGoesBecauseItCannotBeRead(t *testing.T) {
 		"a start": func(r *rig, worn *faultfs.Worn) {
 			worn.FailReads("12-13.checkpoint", syscall.EIO)
 			r.must(r.log.Close())
-			if state := r.open(); !state.Sure || state.Checkpoint.Number != 8 {
+			if state := r.open(); !state.Recovered || state.Checkpoint.Number != 8 {
 				r.t.Fatalf("the start finds %+v", state)
 			}
 		},

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // FoundersFile has a line with each founder's address, as a core last knew them before the log listed any.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -3,8 +3,8 @@ package store
 import (
 	"math"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -12,20 +12,20 @@ import (
 type kind uint8
 
 const (
-	kindOpening     kind = iota + 1 // An opening; data: the previous segment's index.
-	kindCheckpoint                  // A header; data: the client table. Only in formats 1 to 4.
-	kindVoter                       // A record.Voter.
-	kindBatch                       // A batch id; data: entries.
-	kindAccept                      // A record.Accept.
-	kindBody                        // Data: entries that the next block refers to.
-	kindBlock                       // Data: a blockEntry.
-	kindPlace                       // The header of the block that is now the last: see rewind.go.
-	kindPackedBatch                 // A batch id; data: entries, as a row of package pack.
-	kindGap                         // A gapItem: see parked.go. Since format 7.
-	lastKind        = kindGap
+	kindOpening         kind = iota + 1 // An opening; data: the previous segment's index.
+	kindCheckpoint                      // A header; data: the client table. Only in formats 1 to 4.
+	kindVoter                           // A record.Voter.
+	kindBatch                           // A batch id; data: entries.
+	kindAccept                          // A record.Accept.
+	kindBody                            // Data: entries that the next block refers to.
+	kindBlock                           // Data: a blockEntry.
+	kindPlace                           // The header of the block that is now the last: see rewind.go.
+	kindCompressedBatch                 // A batch id; data: entries, as a row of package compress.
+	kindGap                             // A gapItem: see parked.go. Since format 7.
+	lastKind            = kindGap
 )
 
-func (k kind) isBatch() bool { return k == kindBatch || k == kindPackedBatch }
+func (k kind) isBatch() bool { return k == kindBatch || k == kindCompressedBatch }
 
 // position is the end of a frame. The salt tells one history from another.
 type position struct {

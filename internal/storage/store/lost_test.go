@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -50,7 +50,7 @@ func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
 			r.t.Fatalf("%d blocks were missing before %+v", missing, base)
 		}
 		r.checkIntact()
-		r.must(r.log.SetCharter(epoch70))
+		r.must(r.log.SetBootstrap(epoch70))
 		_, err = restoretest.BackupIf(r.fs, "/refilled", "/second", restoretest.UnlessDamaged)
 		r.must(err)
 	})
@@ -68,7 +68,7 @@ func TestStartKeepsWhatFollowsABlockThatAllCoresLost(t *testing.T) {
 		r.checkBlocks()
 		r.mendMissing(lost.Number)
 		r.fill(r.rng.IntN(3))
-		if state := r.restart(); !state.Sure || !slices.Equal(r.checkBlocks(), []uint64{lost.Number}) {
+		if state := r.restart(); !state.Recovered || !slices.Equal(r.checkBlocks(), []uint64{lost.Number}) {
 			r.t.Fatalf("a start found %+v: %v", state, r.log.Damage())
 		}
 	})
@@ -103,7 +103,7 @@ func TestALeapKeepsTheBlocksBeforeItWhereverThePowerFails(t *testing.T) {
 		}
 		r.appendBlock("the next", 0)
 		r.checkIntact()
-		r.must(r.log.SetCharter(epoch70))
+		r.must(r.log.SetBootstrap(epoch70))
 		_, err := restoretest.Backup(r.fs, "/data", "/backup")
 		r.must(err)
 	})

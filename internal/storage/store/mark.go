@@ -10,9 +10,9 @@ import (
 	"runtime"
 	"sync"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // DefaultMarkDir returns a folder of this user's that no disk image includes.

@@ -3,7 +3,7 @@ package store_test
 import (
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 )
 
@@ -16,33 +16,33 @@ func TestARestoredLogDisprovesTheEarlierOneOnlyOnceItIsPledged(t *testing.T) {
 		r.must(err)
 		r.config.Dir = "/restored"
 		r.open()
-		r.must(r.log.Append([]record.Record{record.Sure(false)}))
-		charter := r.log.Charter()
-		charter.Stage = stage
-		r.must(r.log.SetCharter(charter))
+		r.must(r.log.Append([]record.Record{record.Recovered(false)}))
+		bootstrap := r.log.Bootstrap()
+		bootstrap.Stage = stage
+		r.must(r.log.SetBootstrap(bootstrap))
 		r.must(r.log.Close())
 
 		r.config.Dir = "/data"
-		if sure := r.open().Sure; sure != (stage == record.Drafted) {
-			t.Errorf("after a restore that came to stage %d, sure is %v", stage, sure)
+		if recovered := r.open().Recovered; recovered != (stage == record.Drafted) {
+			t.Errorf("after a restore that came to stage %d, sure is %v", stage, recovered)
 		}
 	}
 }
 
-func TestAnEmptyLogThatJoinsNothingLeavesTheEarlierOneSure(t *testing.T) {
+func TestAnEmptyLogThatJoinsNothingLeavesTheEarlierOneRecovered(t *testing.T) {
 	for _, joins := range []bool{false, true} {
 		r := newFoundedRig(t)
-		charter := r.log.Charter()
+		bootstrap := r.log.Bootstrap()
 		r.must(r.log.Close())
 		r.config.Dir = "/empty"
 		r.open()
-		r.must(r.log.Append([]record.Record{record.Sure(false)}))
+		r.must(r.log.Append([]record.Record{record.Recovered(false)}))
 		if joins {
-			r.must(r.log.SetCharter(charter))
+			r.must(r.log.SetBootstrap(bootstrap))
 		}
 		r.must(r.log.Close())
 		r.config.Dir = "/data"
-		if sure := r.open().Sure; sure == joins {
+		if recovered := r.open().Recovered; recovered == joins {
 			t.Errorf("that the empty log has joined is %v, and so is that the earlier one is sure", joins)
 		}
 	}

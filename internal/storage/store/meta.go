@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -39,7 +39,7 @@ type meta struct {
 	version       uint64  // That of the file as it was read, or as raised since.
 	backup        bool    // It is a copy, from which no core may run.
 	content       content // Of a backup, from version 3 on.
-	charter       record.Charter
+	bootstrap     record.Bootstrap
 	draftedBy     stream.Format // The latest format of the release that has made a draft, from 7 on.
 	firstSegment  uint64        // Any segment below it is left over.
 	first, oldest stream.Header
@@ -47,7 +47,7 @@ type meta struct {
 	formerBase record.Rebase
 }
 
-// content is what a backup had when it was made. The facts at its last block name its other snapshots.
+// content is what a backup had when it was made. The metadata at its last block name its other snapshots.
 type content struct {
 	last stream.Header
 	// legacy is the index of the snapshot in the commit file.
@@ -63,10 +63,10 @@ func newMeta(id Identity) meta {
 
 // epoch is zero until it is founded.
 func (m meta) epoch() stream.Epoch {
-	if m.charter.Stage != record.Founded {
+	if m.bootstrap.Stage != record.Founded {
 		return stream.Epoch{}
 	}
-	return m.charter.Epoch
+	return m.bootstrap.Epoch
 }
 
 // gone returns the last block that is not kept.
@@ -78,30 +78,30 @@ func (m meta) trimmed() record.Hole { return record.HoleBetween(stream.Header{},
 // drafted returns m for a new log, whose epoch the cores have yet to found.
 func (m meta) drafted(id Identity, epoch stream.Epoch, opener stream.Header) meta {
 	m.identity, m.logID, m.backup = id, randomID()|1, false // 0 stands for no founder.
-	m.charter = record.Charter{Stage: record.Drafted, Epoch: epoch, Opener: opener}
-	m.charter.Founders[id.Core], m.draftedBy = m.logID, stream.Latest
+	m.bootstrap = record.Bootstrap{Stage: record.Drafted, Epoch: epoch, Opener: opener}
+	m.bootstrap.Founders[id.Core], m.draftedBy = m.logID, stream.Latest
 	return m
 }
 
-// readCharter1 reads the epoch of version 1, in which each followed the number before it.
-func readCharter1(r *codec.Reader) record.Charter {
+// readBootstrap1 reads the epoch of version 1, in which each followed the number before it.
+func readBootstrap1(r *codec.Reader) record.Bootstrap {
 	number, firstIndex := r.Uint(), r.Uint()
 	if number == 0 {
-		return record.Charter{}
+		return record.Bootstrap{}
 	}
-	return record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: number, Parent: number - 1, FirstIndex: firstIndex}}
+	return record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: number, Parent: number - 1, FirstIndex: firstIndex}}
 }
 
 // encode returns one of the file's two equal halves.
 func (m meta) encode() []byte {
 	b := codec.AppendUint([]byte(magic), max(m.version, formatVersion))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, m.identity.Cluster), m.identity.Core), m.identity.Cores)
-	b = m.charter.AppendFounding(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
+	b = m.bootstrap.AppendFounding(codec.AppendBool(codec.AppendFixed(b, m.logID), m.backup))
 	b = m.first.Append(m.oldest.Append(codec.AppendUint(b, m.firstSegment)))
 	if m.backup {
 		b = codec.AppendBool(codec.AppendUint(m.content.last.Append(b), m.content.legacy), m.content.current)
 	}
-	b = m.charter.AppendSigned(append(b, 0)) // See readRivals for the zero.
+	b = m.bootstrap.AppendSigned(append(b, 0)) // See readRivals for the zero.
 	return sealedHalf(codec.AppendUint(b, m.draftedBy))
 }
 
@@ -125,9 +125,9 @@ func decodeMeta(file []byte) (meta, error) {
 		}
 		m.identity = Identity{Cluster: string(r.Bytes()), Core: record.ReadCore(r), Cores: r.Int(record.MaxCores)}
 		if m.logID = r.Fixed(); m.version == 1 {
-			m.charter = readCharter1(r)
+			m.bootstrap = readBootstrap1(r)
 		} else {
-			m.backup, m.charter = r.Bool(), record.ReadFounding(r)
+			m.backup, m.bootstrap = r.Bool(), record.ReadFounding(r)
 		}
 		m.firstSegment, m.oldest = r.Uint(), stream.ReadHeader(r)
 		m.first = stream.ReadHeader(r)
@@ -147,12 +147,12 @@ func decodeMeta(file []byte) (meta, error) {
 		// In older files what follows is padding, if any is left.
 		ousted := m.version >= 3 && r.Len() > 0 && readRivals(r)
 		if m.version >= 3 && r.Len() > 0 {
-			m.charter.ReadSigned(r)
+			m.bootstrap.ReadSigned(r)
 		}
 		if m.version >= 5 && r.Len() > 0 {
 			m.draftedBy = stream.FormatOf(r.Uint())
 		}
-		m.charter.Ended = m.charter.Ended || ousted
+		m.bootstrap.Ended = m.bootstrap.Ended || ousted
 		if r.Err() == nil && m.first.Number > 0 {
 			return m, nil
 		}

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -86,7 +86,7 @@ func newRig(t testing.TB, seed uint64) *rig {
 	r.config = store.Config{FS: r.fs, Dir: "/data", MarkDir: "/mark", Identity: identity, SegmentBytes: 1000}
 	r.must(store.Format(r.fs, "/data", identity))
 	r.open()
-	r.must(r.log.Append([]record.Record{record.Sure(true)}))
+	r.must(r.log.Append([]record.Record{record.Recovered(true)}))
 	return r
 }
 
@@ -113,7 +113,7 @@ func (r *rig) bytes() []byte {
 	for i := range b {
 		b[i] = byte(r.rng.Uint32())
 	}
-	b[0] |= 1 // As a client table, it so claims no facts.
+	b[0] |= 1 // As a client table, it so claims no metadata.
 	return b
 }
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -41,7 +41,7 @@ func FormatIn(format stream.Format, fs vfs.FS, dir string, id Identity, parent u
 // Report is what Verify found.
 type Report struct {
 	Identity     Identity
-	Charter      record.Charter
+	Bootstrap    record.Bootstrap
 	Oldest, Last stream.Header
 	// End is the block at which a restore ends. It is after Last if accepts order more, and before it if a
 	// hole follows the last checkpoint.
@@ -61,12 +61,12 @@ type Report struct {
 	// Doubt says why a backup or a restore may lack acknowledged commands, although nothing is known to be damaged.
 	Doubt error
 	// Cores is the list at End, or zero if it has never changed.
-	Cores facts.Cores
+	Cores metadata.Cores
 	// Snapshots are those that count, and BadSnapshot says why one cannot be used.
-	Snapshots   []facts.Snapshot
+	Snapshots   []metadata.Snapshot
 	BadSnapshot error
 	// Stranded are the newest snapshots whose next commands were trimmed, perhaps on purpose.
-	Stranded []facts.Snapshot
+	Stranded []metadata.Snapshot
 	// Expired says which commands a restored log lacks at its start.
 	Expired error
 	// TrimPoint is the cluster's, if its logs began apart, and else 0. It may lie on either side of Oldest.
@@ -102,7 +102,7 @@ func (r Report) Err() error {
 }
 
 func (r *Report) describe(m meta) {
-	r.Identity, r.Charter, r.Version = m.identity, m.charter, m.version
+	r.Identity, r.Bootstrap, r.Version = m.identity, m.bootstrap, m.version
 	r.Backup, r.Bounded, r.Current = m.backup, m.isBounded(), m.backup && m.content.current
 }
 

@@ -4,18 +4,18 @@ import (
 	"reflect"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-var epoch70 = record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}
+var epoch70 = record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: 70, FirstIndex: 1}}
 
 // newFoundedRig returns a rig whose log is in epoch 70.
 func newFoundedRig(t *testing.T) *rig {
 	r := newRig(t, 1)
-	r.must(r.log.SetCharter(epoch70))
+	r.must(r.log.SetBootstrap(epoch70))
 	return r
 }
 
@@ -26,7 +26,7 @@ func TestRestoreGivesEveryCoreOneDraft(t *testing.T) {
 	last := r.log.Last()
 	_, err := restoretest.Backup(r.fs, "/data", "/backup")
 	r.must(err)
-	draft := record.Charter{
+	draft := record.Bootstrap{
 		Stage: record.Drafted, Epoch: stream.Epoch{Parent: 70, FirstIndex: last.NextIndex()},
 		Opener: stream.Header{Number: last.Number + 1, FirstIndex: last.NextIndex(), LastSlot: last.LastSlot + 1, LastClient: 70 + stream.RestoreClientGap, Time: last.Time, Lease: last.Lease, Format: stream.Format5, Restores: 1},
 	}
@@ -35,10 +35,10 @@ func TestRestoreGivesEveryCoreOneDraft(t *testing.T) {
 		r.config.Dir, r.config.Identity.Core = dir, record.Core(core)
 		_, err := restoretest.Restore(r.fs, "/backup", dir, r.config.Identity)
 		r.must(err)
-		got, charter := r.open(), r.log.Charter()
-		id := charter.Founders[core]
-		if charter.Founders[core] = 0; !reflect.DeepEqual(got, want) || charter != draft || id == 0 || r.log.Epoch() != (stream.Epoch{}) {
-			t.Fatalf("got %+v under %+v, want %+v under %+v", got, r.log.Charter(), want, draft)
+		got, bootstrap := r.open(), r.log.Bootstrap()
+		id := bootstrap.Founders[core]
+		if bootstrap.Founders[core] = 0; !reflect.DeepEqual(got, want) || bootstrap != draft || id == 0 || r.log.Epoch() != (stream.Epoch{}) {
+			t.Fatalf("got %+v under %+v, want %+v under %+v", got, r.log.Bootstrap(), want, draft)
 		}
 		r.checkIntact()
 	}

@@ -8,10 +8,10 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -94,9 +94,9 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 	if err := l.loadLegacy(); err != nil {
 		return state, err
 	}
-	marked, sure := l.mark.read()
-	if !sure {
-		marked, l.mark.spared = position{}, l.meta.charter.Stage < record.Pledged
+	marked, recovered := l.mark.read()
+	if !recovered {
+		marked, l.mark.spared = position{}, l.meta.bootstrap.Stage < record.Pledged
 	}
 	if l.meta.version >= formatVersion { // A conversion changes the folder.
 		l.names.atStart, err = l.fs.List(l.dir)
@@ -121,23 +121,23 @@ func (l *Log) open(id Identity, markDir string) (state record.State, err error) 
 		l.salvaged, tail.unproven = append(l.salvaged, tail.unproven...), nil
 		l.nextSegment++
 	}
-	if sure && marked == l.w.synced {
+	if recovered && marked == l.w.synced {
 		tail.unproven = nil // The mark moves only after a good sync.
 	}
-	if current := l.w.synced.reaches(marked) || tail.frames == 1 && tail.previous.reaches(marked); sure && !current {
-		if sure = false; l.damage == nil && !l.passed(marked) {
+	if current := l.w.synced.reaches(marked) || tail.frames == 1 && tail.previous.reaches(marked); recovered && !current {
+		if recovered = false; l.damage == nil && !l.passed(marked) {
 			l.damage = errors.New("the log ends before the last write since this boot: it is an old copy, or damaged")
 		}
 	}
 	if l.damage != nil {
 		l.w.voter.Whole = false
 	}
-	sure = sure && l.w.voter.Whole
+	recovered = recovered && l.w.voter.Whole
 	if tail.frames == 1 {
 		marked = l.w.synced
 	}
-	l.begin = func() error { return l.settle(tail, marked, sure) }
-	return l.state(sure), nil
+	l.begin = func() error { return l.settle(tail, marked, recovered) }
+	return l.state(recovered), nil
 }
 
 // Begin is the second half of Open. Nothing may rest on the state before it. The caller must have heeded Unread.
@@ -182,7 +182,7 @@ func (f folder) checkEmpty() error {
 
 // settle makes what load found durable, and begins this run's first segment. If the
 // log is sure, marked is where the last sync that is known to be good ended.
-func (l *Log) settle(t tail, marked position, sure bool) error {
+func (l *Log) settle(t tail, marked position, recovered bool) error {
 	if err := errors.Join(l.removeTemporaries(), l.findSnapshots()); err != nil {
 		return err
 	}
@@ -199,7 +199,7 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 			return l.distrust(err)
 		}
 	}
-	if sure {
+	if recovered {
 		if err := l.mark.keep(marked); err != nil {
 			return err
 		}
@@ -222,7 +222,7 @@ func (l *Log) settle(t tail, marked position, sure bool) error {
 	if err := l.rollAtStart(t, putOff); err != nil {
 		return err
 	}
-	if !sure {
+	if !recovered {
 		if err := l.mark.remove(); err != nil {
 			return err
 		}
@@ -323,7 +323,7 @@ func (l *Log) loadSegments(marked position) (t tail, err error) {
 	}
 	w := &l.w
 	l.index, l.last, l.end = w.index, w.last, w.end()
-	return t, w.unpackBatches()
+	return t, w.decompressBatches()
 }
 
 // reachAfter returns the last block that the fills, or the names of the segments after one, show to have been stored.
@@ -456,7 +456,7 @@ func (w *writer) replay(it item) error {
 		it.fields.Rest() // See convert.go.
 	case kindVoter:
 		w.voter = readVoter(it.fields)
-	case kindBatch, kindPackedBatch:
+	case kindBatch, kindCompressedBatch:
 		w.batches[record.ReadBatchID(it.fields)] = batch{kind: it.kind, at: it.at}
 	case kindAccept:
 		if err := w.accept(record.ReadAccept(it.fields)); err != nil {
@@ -515,11 +515,11 @@ func (w *writer) loadBatches(file vfs.File, sums map[span]uint32) error {
 	return nil
 }
 
-func (l *Log) state(sure bool) record.State {
+func (l *Log) state(recovered bool) record.State {
 	w := &l.w
 	assert.That(l.checkpoint.Header.Number <= w.last.Number, "a start replays forward")
 	s := record.State{
-		Voter: w.voter, Sure: sure, Last: w.last, Accepts: w.sortedAccepts(), Gap: w.gap,
+		Voter: w.voter, Recovered: recovered, Last: w.last, Accepts: w.sortedAccepts(), Gap: w.gap,
 		Checkpoint: l.checkpoint.Header, Table: l.checkpoint.Table,
 	}
 	for _, id := range w.sortedBatches() {

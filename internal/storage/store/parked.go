@@ -13,10 +13,10 @@ import (
 	"math"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 
 // parkedFile has the slots from first to last of a branch:
 //
-//	mark before first | count uvarint | values | count uvarint | for each batch: id, packed 1, bytes | checksum 4
+//	mark before first | count uvarint | values | count uvarint | for each batch: id, compressed 1, bytes | checksum 4
 type parkedFile struct {
 	branch, first, last uint64
 	bytes               int64
@@ -55,9 +55,9 @@ func encodeParked(p record.Parked) []byte {
 	}
 	b = codec.AppendUint(b, len(p.Batches))
 	for _, batch := range p.Batches {
-		b = codec.AppendBool(batch.ID.Append(b), batch.Packed != nil)
-		if batch.Packed != nil {
-			b = codec.AppendBytes(b, batch.Packed)
+		b = codec.AppendBool(batch.ID.Append(b), batch.Compressed != nil)
+		if batch.Compressed != nil {
+			b = codec.AppendBytes(b, batch.Compressed)
 		} else {
 			b = codec.AppendBytes(b, batch.Entries)
 		}
@@ -72,11 +72,11 @@ func decodeParked(data []byte) (_ record.Parked, err error) {
 		p.Values = append(p.Values, record.ReadValue(r))
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil && err == nil; n-- {
-		id, packed := record.ReadBatchID(r), r.Bool()
+		id, compressed := record.ReadBatchID(r), r.Bool()
 		batch := record.Batch{ID: id, Entries: slices.Clone(r.Bytes())} // A batch that stays must not hold the whole file.
-		if packed {
-			batch.Packed = batch.Entries
-			batch.Entries, err = pack.Unpack(nil, batch.Packed, stream.MaxBodyBytes)
+		if compressed {
+			batch.Compressed = batch.Entries
+			batch.Entries, err = compress.Decompress(nil, batch.Compressed, stream.MaxBodyBytes)
 		}
 		p.Batches = append(p.Batches, batch)
 	}

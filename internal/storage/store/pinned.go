@@ -13,7 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // pinnedFS shows a folder as it was at one moment.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // strictFS fails every SyncDir after one that failed. That one may have covered

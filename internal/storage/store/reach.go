@@ -13,9 +13,9 @@ import (
 	"hash/fnv"
 	"sync"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // reachedName holds: log id 8 | the last index 8 | position 24 | boot 8 | doubted 1 | checksum 4.
@@ -52,8 +52,8 @@ type reachedFile struct {
 }
 
 // advance takes the end of what is synced, and whether the core is sure.
-func (r *reachedFile) advance(at position, sure bool) error {
-	return r.change(func(n *reachNote) { n.at, n.doubted = at, n.doubted && !sure })
+func (r *reachedFile) advance(at position, recovered bool) error {
+	return r.change(func(n *reachNote) { n.at, n.doubted = at, n.doubted && !recovered })
 }
 
 func (r *reachedFile) change(step func(*reachNote)) error {
@@ -112,7 +112,7 @@ func (l *Log) loadReached() {
 func (l *Log) doubtEnd(n reachNote) error {
 	end := l.w.synced
 	switch short := l.shortOfCheckpoint(); {
-	case l.meta.backup || l.meta.charter.Stage != record.Founded:
+	case l.meta.backup || l.meta.bootstrap.Stage != record.Founded:
 		return short
 	case n.logID == l.meta.logID && end.segment <= n.at.segment && !end.reaches(n.at):
 		return errShort

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -42,13 +42,13 @@ func (r *rig) repairAll() (repaired int) {
 func (r *rig) checkSound() {
 	r.t.Helper()
 	before := r.model
-	r.must(r.log.SetCharter(epoch70))
+	r.must(r.log.SetBootstrap(epoch70))
 	report, err := restoretest.Backup(r.fs, "/data", "/backup")
 	if err != nil || report.Last != before.last {
 		r.t.Fatalf("the backup ends at %+v, and the log at %+v: %v", report.Last, before.last, err)
 	}
 	r.fs.Kill()
-	if state := r.open(); !before.matches(state) || !state.Sure {
+	if state := r.open(); !before.matches(state) || !state.Recovered {
 		r.t.Fatalf("a start found %+v, want %+v: %v", state, before, r.log.Damage())
 	}
 	r.checkIntact()

@@ -16,7 +16,7 @@ const (
 	leastAgeStep = time.Second
 	// A segment takes commands for this share of it, or for leastSegmentAge.
 	segmentsPerAge  = 8
-	leastSegmentAge = 5 * stream.Promise
+	leastSegmentAge = 5 * stream.DeliveryDeadline
 )
 
 // Retention says what to keep. A zero field sets no limit.
@@ -185,7 +185,7 @@ func (l *Log) timeOf(block stream.Header) (_ time.Time, known bool, _ error) {
 
 // Growth returns by how many bytes a second the log has grown, or 0 if its blocks span too little time to tell.
 func (l *Log) Growth() float64 {
-	const leastSpan = 15 * stream.Promise
+	const leastSpan = 15 * stream.DeliveryDeadline
 	first, _, err := l.read(l.currentMeta().gone()+1, nil)
 	span := l.Last().Time.UTC().Sub(first.Time.UTC())
 	if err != nil || first.Time == 0 || span < leastSpan {

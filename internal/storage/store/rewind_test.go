@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -194,13 +194,13 @@ func TestALogThatIsRewoundKeepsItsVotesAndStoresOnlyTheHoleAgain(t *testing.T) {
 	eachSeed(t, 100, func(r *rig) {
 		rewound(r)
 		r.model.voter.Whole = true
-		r.must(r.log.Append([]record.Record{r.model.voter, record.Sure(true)}))
+		r.must(r.log.Append([]record.Record{r.model.voter, record.Recovered(true)}))
 		r.possible = []model{r.model.clone()}
 		for range 10 {
 			r.dieSoon(60)
 			for r.write() == nil {
 			}
-			if state := r.restart(); !state.Sure {
+			if state := r.restart(); !state.Recovered {
 				r.t.Fatalf("a start found %+v: %v", state, r.log.Damage())
 			}
 			r.checkIntact()
@@ -295,7 +295,7 @@ func TestADamagedOpeningHidesNoBlock(t *testing.T) {
 	if r.log.Uncache(1); r.repairAll() != 1 {
 		t.Fatal("other than the one block was repaired")
 	}
-	if !r.restart().Sure {
+	if !r.restart().Recovered {
 		t.Fatalf("a start found %v", r.log.Damage())
 	}
 	r.checkIntact()
@@ -321,7 +321,7 @@ func TestAScrubMeetsTheDamageThatAStartWould(t *testing.T) {
 			r.log.Uncache(n + 1)
 		}
 		r.repairAll()
-		if !r.restart().Sure {
+		if !r.restart().Recovered {
 			r.t.Fatalf("a start found %v", r.log.Damage())
 		}
 		r.checkIntact()

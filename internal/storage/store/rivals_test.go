@@ -5,16 +5,16 @@ import (
 	"errors"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 func TestALogThatFormat4HadStoppedStaysEnded(t *testing.T) {
 	m := newMeta(Identity{Cluster: "test", Cores: 1})
-	m.charter = record.Charter{Stage: record.Founded, Manifest: record.Manifest{Rank: 2, Signature: "marks the place"}}
-	before, _, found := bytes.Cut(m.encode(), m.charter.AppendSigned([]byte{0}))
+	m.bootstrap = record.Bootstrap{Stage: record.Founded, Manifest: record.Manifest{Rank: 2, Signature: "marks the place"}}
+	before, _, found := bytes.Cut(m.encode(), m.bootstrap.AppendSigned([]byte{0}))
 	if !found {
 		t.Fatal("the file has no place for rivals")
 	}
@@ -25,8 +25,8 @@ func TestALogThatFormat4HadStoppedStaysEnded(t *testing.T) {
 		}
 		half = sealed(append(half, make([]byte, 100)...))
 		got, err := decodeMeta(append(half, half...))
-		if want := (record.Charter{Stage: record.Founded, Ended: places > 0}); err != nil || got.charter != want {
-			t.Errorf("with %d rivals the charter is %+v: %v", places, got.charter, err)
+		if want := (record.Bootstrap{Stage: record.Founded, Ended: places > 0}); err != nil || got.bootstrap != want {
+			t.Errorf("with %d rivals the bootstrap record is %+v: %v", places, got.bootstrap, err)
 		}
 	}
 }
@@ -38,7 +38,7 @@ func TestOnlyTheReleaseThatHasMadeADraftStartsFromIt(t *testing.T) {
 			f := folder{fs: config.FS, dir: config.Dir}
 			formatErr := Format(config.FS, config.Dir, config.Identity)
 			m, err := f.readMeta()
-			m.draftedBy, m.charter.Stage = by, stage
+			m.draftedBy, m.bootstrap.Stage = by, stage
 			if err := errors.Join(formatErr, err, f.writeMeta(m)); err != nil {
 				t.Fatal(err)
 			}

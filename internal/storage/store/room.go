@@ -3,7 +3,7 @@ package store
 import (
 	"cmp"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 const (
@@ -20,12 +20,12 @@ func (l *Log) Fits(records []record.Record) bool {
 	for _, r := range records {
 		switch bytes += recordBytes; r := r.(type) {
 		case record.Batch:
-			bytes += int64(cmp.Or(len(r.Packed), len(r.Entries)))
+			bytes += int64(cmp.Or(len(r.Compressed), len(r.Entries)))
 		case record.Block:
 			bytes += int64(len(r.Body))
 		case record.Park:
 			for _, b := range r.Parked.Batches {
-				bytes += recordBytes + int64(cmp.Or(len(b.Packed), len(b.Entries)))
+				bytes += recordBytes + int64(cmp.Or(len(b.Compressed), len(b.Entries)))
 			}
 		case record.Rebase:
 			bytes += int64(len(r.Table))
@@ -38,7 +38,7 @@ func (l *Log) Fits(records []record.Record) bool {
 	}
 	bytes += min(bytes, maxFrameBytes)
 	for _, b := range l.w.batches {
-		bytes += rolls * int64(cmp.Or(len(b.packed), len(b.entries)))
+		bytes += rolls * int64(cmp.Or(len(b.compressed), len(b.entries)))
 	}
 	l.appendMu.Unlock()
 	free, err := l.fs.Free(l.dir)

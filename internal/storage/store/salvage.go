@@ -13,9 +13,9 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -78,8 +78,8 @@ func (l *Log) noteUnproven(file vfs.File, found findings, first, last uint64) er
 // lastFound returns the last block that a damaged segment is known to have had after another.
 func (l *Log) lastFound(found findings, before stream.Header, stored uint64) stream.Header {
 	last := before
-	if found.lastSure > before.Number {
-		last = found.sure[found.lastSure].header
+	if found.lastRecovered > before.Number {
+		last = found.recovered[found.lastRecovered].header
 	}
 	for n := last.Number + 1; n <= min(stored, max(found.lastSeen, last.Number+1)); n++ {
 		next := found.entry(n).header
@@ -97,7 +97,7 @@ func (l *Log) lastFound(found findings, before stream.Header, stored uint64) str
 
 // replaySalvaged applies the records of good frames, other than blocks.
 func (w *writer) replaySalvaged(found findings) error {
-	lastBlockAt := found.sure[found.lastSure].at.offset
+	lastBlockAt := found.recovered[found.lastRecovered].at.offset
 	for _, it := range found.items {
 		switch {
 		case it.kind.isBatch():
@@ -123,10 +123,10 @@ type findings struct {
 	// items are those of good frames, other than blocks and openings.
 	items []item
 	// sure are the entries that are in a good frame or follow the salt, and loose are the others.
-	sure  map[uint64]foundEntry
-	loose map[uint64][]foundEntry
-	// lastSure is the last block with a sure entry, and lastSeen with any.
-	lastSure, lastSeen uint64
+	recovered map[uint64]foundEntry
+	loose     map[uint64][]foundEntry
+	// lastRecovered is the last block with a sure entry, and lastSeen with any.
+	lastRecovered, lastSeen uint64
 	// lastFrameAt is the offset of the last frame whose header is good.
 	lastFrameAt int64
 }
@@ -134,9 +134,9 @@ type findings struct {
 // entry returns a block's entry, or zero.
 func (f *findings) entry(number uint64) foundEntry {
 	if loose := f.loose[number]; len(loose) == 1 { // Of several, a command has forged some.
-		return cmp.Or(f.sure[number], loose[0])
+		return cmp.Or(f.recovered[number], loose[0])
 	}
-	return f.sure[number]
+	return f.recovered[number]
 }
 
 // index returns where the entries of a run of blocks lie. A hole's span is zero.
@@ -150,7 +150,7 @@ func (f *findings) index(first, last uint64) []span {
 
 // search reads a segment from the end of a frame on, whatever is damaged.
 func search(file vfs.File, from position) (findings, error) {
-	found := findings{sure: map[uint64]foundEntry{}, loose: map[uint64][]foundEntry{}}
+	found := findings{recovered: map[uint64]foundEntry{}, loose: map[uint64][]foundEntry{}}
 	size, err := file.Size()
 	if err != nil {
 		return found, err
@@ -203,15 +203,15 @@ func (f *findings) searchBytes(part []byte, offset int64, salt uint64) {
 	}
 }
 
-func (f *findings) takeEntry(encoded []byte, at span, sure bool) {
+func (f *findings) takeEntry(encoded []byte, at span, recovered bool) {
 	entry, err := decodeBlockEntry(encoded)
 	if err != nil {
 		return
 	}
 	number := entry.header.Number
 	f.lastSeen = max(f.lastSeen, number)
-	if sure {
-		f.sure[number], f.lastSure = foundEntry{entry.header, at}, max(f.lastSure, number)
+	if recovered {
+		f.recovered[number], f.lastRecovered = foundEntry{entry.header, at}, max(f.lastRecovered, number)
 	} else {
 		f.loose[number] = append(f.loose[number], foundEntry{entry.header, at})
 	}
@@ -236,7 +236,7 @@ func readAround(file vfs.File, data []byte, offset int64) (unreadable bool, _ er
 }
 
 // entryLengths returns the lengths that a block's entry at the start of b could have. Its checksum follows one list
-// of spans, or two equally long ones if its body is packed.
+// of spans, or two equally long ones if its body is compressed.
 func entryLengths(b []byte) (lengths []int) {
 	r := codec.NewReader(b)
 	if stream.ReadHeader(r).Number == 0 {

@@ -1,7 +1,7 @@
 package store
 
 // A snapshot's bytes lie in a file of their own, each chunk with a checksum. They
-// count only once the log's facts name them.
+// count only once the log's metadata names them.
 
 import (
 	"crypto/sha256"
@@ -12,10 +12,10 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -201,16 +201,16 @@ func (l *Log) findSnapshots() error {
 	return err
 }
 
-// snapshots returns those that count in a log that was loaded, and its facts.
-func (l *Log) snapshots() ([]facts.Snapshot, facts.State, error) {
+// snapshots returns those that count in a log that was loaded, and its metadata.
+func (l *Log) snapshots() ([]metadata.Snapshot, metadata.State, error) {
 	state := l.state(false)
 	state.Last = l.ending.last()
-	docket, err := sequencer.ReadDocket(state, l.readToEnding)
-	all := docket.State.Snapshots()
-	if l.legacy.Index > docket.State.Inherited {
+	metaTable, err := sequencer.ReadTable(state, l.readToEnding)
+	all := metaTable.State.Snapshots()
+	if l.legacy.Index > metaTable.State.Inherited {
 		all = append(all, l.legacy)
 	}
-	return all, docket.State, err
+	return all, metaTable.State, err
 }
 
 // verifySnapshots reports on the snapshots and the trims of a log that was loaded, and returns what is wrong with the snapshots.
@@ -236,7 +236,7 @@ func (l *Log) verifySnapshots(r *Report) error {
 			// Format 2 did not record that an operator had trimmed past a snapshot.
 			if s.Index+1 >= state.ReleasedBefore && s.Index > max(state.Inherited, l.legacy.Index) {
 				return fmt.Errorf("the log is %w: it begins at index %d, and the newest snapshot in %s is at %d, so nothing stands for the commands between",
-					ErrDamaged, r.Oldest.FirstIndex, facts.LineName(s.Application), s.Index)
+					ErrDamaged, r.Oldest.FirstIndex, metadata.LineName(s.Application), s.Index)
 			}
 			r.Stranded = append(r.Stranded, s)
 		}

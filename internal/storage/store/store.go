@@ -40,9 +40,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -165,12 +165,12 @@ type Log struct {
 
 	mu        sync.Mutex // Guards the fields below.
 	meta      meta
-	legacy    facts.Snapshot // See legacy.go.
-	segments  []segment      // By rising number. The last is being written.
-	index     []span         // Of the last segment. It only grows.
-	aside     asideLogs      // As of the last sweep.
-	last      stream.Header  // Of the last block that is synced.
-	end       stream.Header  // Of the last that is kept: see rewind.go.
+	legacy    metadata.Snapshot // See legacy.go.
+	segments  []segment         // By rising number. The last is being written.
+	index     []span            // Of the last segment. It only grows.
+	aside     asideLogs         // As of the last sweep.
+	last      stream.Header     // Of the last block that is synced.
+	end       stream.Header     // Of the last that is kept: see rewind.go.
 	holeDoubt holeDoubt
 	resent    map[uint64]int64 // By segment: see resent.go.
 	parked    []parkedFile
@@ -231,20 +231,20 @@ func (l *Log) First() stream.Header { return l.currentMeta().first }
 // Epoch returns the epoch, which is zero until it is founded.
 func (l *Log) Epoch() stream.Epoch { return l.currentMeta().epoch() }
 
-// Charter says which history the log holds, and how far its founding has come.
-func (l *Log) Charter() record.Charter { return l.currentMeta().charter }
+// Bootstrap says which history the log holds, and how far its founding has come.
+func (l *Log) Bootstrap() record.Bootstrap { return l.currentMeta().bootstrap }
 
-// SetCharter durably replaces the charter.
-func (l *Log) SetCharter(charter record.Charter) error {
+// SetBootstrap durably replaces the bootstrap record.
+func (l *Log) SetBootstrap(bootstrap record.Bootstrap) error {
 	l.metaMu.Lock()
 	defer l.metaMu.Unlock()
-	if charter.Stage >= record.Pledged {
+	if bootstrap.Stage >= record.Pledged {
 		if err := l.mark.removeSpared(); err != nil {
 			return err
 		}
 	}
 	m := l.currentMeta()
-	m.charter = charter
+	m.bootstrap = bootstrap
 	return l.explain(l.setMeta(m))
 }
 

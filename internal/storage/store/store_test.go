@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -48,14 +48,14 @@ func TestEmptyFolderFoundsNothing(t *testing.T) {
 	r := newRig(t, 1)
 	r.config.Dir = "/empty"
 	for range 2 {
-		if state := r.open(); state.Sure || state.Voter.Whole || r.log.Epoch() != (stream.Epoch{}) {
+		if state := r.open(); state.Recovered || state.Voter.Whole || r.log.Epoch() != (stream.Epoch{}) {
 			t.Fatalf("got %+v in epoch %+v", state, r.log.Epoch())
 		}
 		r.must(r.log.Close())
 	}
 	r.open()
 	epoch := stream.Epoch{Number: 3, FirstIndex: 9}
-	r.must(r.log.SetCharter(record.Charter{Stage: record.Founded, Epoch: epoch}))
+	r.must(r.log.SetBootstrap(record.Bootstrap{Stage: record.Founded, Epoch: epoch}))
 	r.fs.PowerCut()
 	if r.open(); r.log.Epoch() != epoch {
 		t.Fatalf("the epoch is %+v", r.log.Epoch())
@@ -159,7 +159,7 @@ func TestRetentionByAgeListsTheFolderOncePerSegment(t *testing.T) {
 
 func TestReadersAndBackupsBesideTheWriter(t *testing.T) {
 	r := newDiskRig(t)
-	r.must(r.log.SetCharter(epoch70))
+	r.must(r.log.SetBootstrap(epoch70))
 	r.fill(30)
 	done := make(chan struct{})
 	var wg sync.WaitGroup

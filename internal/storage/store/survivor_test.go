@@ -7,13 +7,13 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -86,8 +86,8 @@ func TestARestoreEndsBeforeAHoleThatNoCheckpointFollows(t *testing.T) {
 	r.spoilBlock("no other disk has this", 0)
 
 	report, state := r.restoreDamaged()
-	if state.Last != good.Header || report.Last != last.Header || r.log.Charter().Epoch.FirstIndex != good.NextIndex() {
-		t.Fatalf("the restored log ends at %+v, of %+v, under %+v", state.Last, report.Last, r.log.Charter())
+	if state.Last != good.Header || report.Last != last.Header || r.log.Bootstrap().Epoch.FirstIndex != good.NextIndex() {
+		t.Fatalf("the restored log ends at %+v, of %+v, under %+v", state.Last, report.Last, r.log.Bootstrap())
 	}
 	r.appendBlock("new", 1)
 	r.fs.PowerCut()
@@ -127,7 +127,7 @@ type agreement struct {
 }
 
 func newAgreement(r *rig) *agreement {
-	r.must(r.log.SetCharter(epoch70))
+	r.must(r.log.SetBootstrap(epoch70))
 	seq, err := sequencer.Replay(sequencer.DefaultLimits, record.State{}, r.log.ReadBlock)
 	r.must(err)
 	a := &agreement{rig: r, seq: seq}
@@ -195,12 +195,12 @@ func TestARestoreBringsBackTheAcknowledgedCommandsThatAreInNoBlock(t *testing.T)
 		r.config.Dir = "/restored"
 		_, err = restoretest.RestoreIf(r.fs, "/backup", r.config.Dir, identity, restoretest.UnlessDamaged)
 		r.must(err)
-		state, charter := r.open(), r.log.Charter()
+		state, bootstrap := r.open(), r.log.Bootstrap()
 		if made.Last != stored || made.End != state.Last || state.Last.NextIndex() != a.acknowledged+1 {
 			r.t.Fatalf("%d commands were acknowledged; the backup is %+v, and the restore %+v", a.acknowledged, made, state)
 		}
-		if charter.Epoch.FirstIndex != stored.NextIndex() || charter.Opener.FirstIndex != a.acknowledged+1 {
-			r.t.Fatalf("the charter is %+v, and the disk proves only %+v", charter, stored)
+		if bootstrap.Epoch.FirstIndex != stored.NextIndex() || bootstrap.Opener.FirstIndex != a.acknowledged+1 {
+			r.t.Fatalf("the bootstrap record is %+v, and the disk proves only %+v", bootstrap, stored)
 		}
 		for _, want := range a.cut { // So the proofs of their readers hold.
 			if got, err := r.log.ReadBlock(want.Number); err != nil || got.Header != want.Header || !bytes.Equal(got.Body, want.Body) {

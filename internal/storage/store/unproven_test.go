@@ -3,8 +3,8 @@ package store_test
 import (
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -27,7 +27,7 @@ func TestASalvagedBlockThatWasNeverSyncedOutlastsAPowerCut(t *testing.T) {
 		for _, b := range []stream.Block{spoiled, proven, unsynced} {
 			r.must(r.log.Append([]record.Record{record.Block{Header: b.Header, Body: b.Body}}))
 		}
-		r.must(r.log.Append([]record.Record{record.Voter{Whole: true}, record.Sure(true)}))
+		r.must(r.log.Append([]record.Record{record.Voter{Whole: true}, record.Recovered(true)}))
 		r.fs.PowerCut()
 		if state := r.open(); !state.Voter.Whole || state.Last != unsynced.Header {
 			r.t.Fatalf("the log ends at %+v, and whole is %v: %v", state.Last, state.Voter.Whole, r.log.Damage())

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
 )
@@ -35,7 +35,7 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 			r.must(r.log.Close())
 			r.config.SegmentBytes = 1 << 20
 			r.open()
-			r.must(r.log.Append([]record.Record{record.Sure(true)}))
+			r.must(r.log.Append([]record.Record{record.Recovered(true)}))
 			old := r.log.Last().Number
 			r.fill(10)
 			check := func() store.Vanished {
@@ -65,11 +65,11 @@ func TestFilesThatVanishUnderTheLogAreMended(t *testing.T) {
 				t.Fatalf("found again: %+v", vanished)
 			}
 			before := r.model
-			r.must(r.log.SetCharter(epoch70))
+			r.must(r.log.SetBootstrap(epoch70))
 			_, err = restoretest.Backup(r.config.FS, r.config.Dir, t.TempDir())
 			r.must(err)
 			r.must(r.log.Close())
-			if state := r.open(); !before.matches(state) || !state.Sure {
+			if state := r.open(); !before.matches(state) || !state.Recovered {
 				t.Fatalf("a start found %+v, want %+v: %v", state, before, r.log.Damage())
 			}
 			r.checkIntact()

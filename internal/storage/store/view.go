@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -24,7 +24,7 @@ type View struct {
 	// Spans has one for each log, oldest first.
 	Spans []Span
 	// Legacy is the snapshot in the commit file, if any.
-	Legacy facts.Snapshot
+	Legacy metadata.Snapshot
 	// Votes are those after the last stored block, by rising slot.
 	Votes []Vote
 
@@ -48,7 +48,7 @@ type ViewOptions struct {
 // OpenView picks a moment at which the folder has the snapshots that count, unless its core does not get them.
 func OpenView(fs vfs.FS, dir string, options ViewOptions) (*View, error) {
 	from := folder{fs: fs, dir: dir}
-	for lacked := []facts.Snapshot(nil); ; {
+	for lacked := []metadata.Snapshot(nil); ; {
 		noted := from.readReached()
 		pinned, err := from.pin()
 		if err != nil {
@@ -60,7 +60,7 @@ func OpenView(fs vfs.FS, dir string, options ViewOptions) (*View, error) {
 			v.Close()
 			return nil, from.explain(err)
 		}
-		lacks := slices.DeleteFunc(slices.Clone(v.report.Snapshots), func(s facts.Snapshot) bool {
+		lacks := slices.DeleteFunc(slices.Clone(v.report.Snapshots), func(s metadata.Snapshot) bool {
 			return pinned.files[snapshotName(s.Snapshot)] != nil
 		})
 		if len(lacks) == 0 || (slices.Equal(lacks, lacked) && !from.isFetching()) {
@@ -87,7 +87,7 @@ func (f folder) isFetching() bool {
 		return bytes
 	}
 	before := look()
-	time.Sleep(stream.Promise)
+	time.Sleep(stream.DeliveryDeadline)
 	return look() != before
 }
 
@@ -183,8 +183,8 @@ func (v *View) Report() Report {
 	return r
 }
 
-// Charter is as a Log's.
-func (v *View) Charter() record.Charter { return v.report.Charter }
+// Bootstrap is as a Log's.
+func (v *View) Bootstrap() record.Bootstrap { return v.report.Bootstrap }
 
 // First is that of the first Span.
 func (v *View) First() stream.Header { return v.Spans[0].First }

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // Cluster issues credentials, and fails its test on any error.
@@ -61,8 +61,8 @@ func (c *Cluster) File(role identity.Role, name string) string {
 	return must(c.t, path, vfs.WriteFile(path, c.PEM(role, name)))
 }
 
-// Charter returns the signed charter for some cores, as "tidewater found" would. Only one goroutine at a time may call it.
-func (c *Cluster) Charter(offers ...record.Offer) (record.Charter, error) {
+// Bootstrap returns the signed bootstrap record for some cores, as "tidewater found" would. Only one goroutine at a time may call it.
+func (c *Cluster) Bootstrap(offers ...record.Offer) (record.Bootstrap, error) {
 	next, err := c.past.Next(offers, c.rank)
 	if err != nil || next.Manifest.Signature != "" {
 		return next, err

@@ -8,12 +8,12 @@ import (
 
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 // A marked payload has markMagic and a token that names the command. The
 // checker finds it in whatever a core writes, without knowing the log's format. In a
-// part of a write that is packed, it counts only if all of that part unpacks.
+// part of a write that is compressed, it counts only if all of that part decompresses.
 const (
 	markMagic = "\xf7lab\x9dmk\xc3"
 	markBytes = len(markMagic) + 8
@@ -36,7 +36,7 @@ type diskLog struct {
 	out *recorder
 }
 
-// rooms holds buffers to unpack into.
+// rooms holds buffers to decompress into.
 var rooms = sync.Pool{New: func() any { return new([]byte) }}
 
 // wrote must come before the write, and reports whether it holds any mark.
@@ -45,7 +45,7 @@ func (d *diskLog) wrote(file uint32, parts ...[]byte) bool {
 	defer rooms.Put(room)
 	var tokens []uint64
 	for _, rest := range parts {
-		if plain, err := pack.Unpack((*room)[:0], rest, stream.MaxBodyBytes); err == nil {
+		if plain, err := compress.Decompress((*room)[:0], rest, stream.MaxBodyBytes); err == nil {
 			rest, *room = plain, plain
 		}
 		for found := true; found; {

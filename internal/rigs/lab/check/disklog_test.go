@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
-func TestAMarkIsFoundInAPackedWrite(t *testing.T) {
+func TestAMarkIsFoundInACompressedWrite(t *testing.T) {
 	out, err := newRecorder(t.TempDir(), 0, diskFile)
 	if err != nil {
 		t.Fatal(err)
@@ -18,15 +18,15 @@ func TestAMarkIsFoundInAPackedWrite(t *testing.T) {
 		text = append(text, "0123456789abcdef"[i*i*i/97%16])
 	}
 	marked := slices.Concat(text[:100], []byte(markMagic+"12345678"), text)
-	for level := range pack.Tight + 1 {
-		if !log.wrote(1, []byte("head"), new(pack.Packer).Append(nil, marked, level)) {
+	for level := range compress.Tight + 1 {
+		if !log.wrote(1, []byte("head"), new(compress.Compressor).Append(nil, marked, level)) {
 			t.Errorf("level %d hides a mark", level)
 		}
-		if log.wrote(1, new(pack.Packer).Append(nil, text, level)) {
+		if log.wrote(1, new(compress.Compressor).Append(nil, text, level)) {
 			t.Errorf("level %d makes up a mark", level)
 		}
 	}
-	if row := new(pack.Packer).Append(nil, marked, pack.Tight); log.wrote(1, row[:len(row)-1]) {
-		t.Error("a mark counts in bytes that do not unpack")
+	if row := new(compress.Compressor).Append(nil, marked, compress.Tight); log.wrote(1, row[:len(row)-1]) {
+		t.Error("a mark counts in bytes that do not decompress")
 	}
 }

@@ -12,9 +12,9 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/rigs/lab/shape"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/scenarios"
 )
 

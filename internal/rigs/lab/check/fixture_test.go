@@ -7,9 +7,9 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 const ms = time.Millisecond

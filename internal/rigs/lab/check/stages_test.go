@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 

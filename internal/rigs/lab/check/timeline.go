@@ -226,8 +226,8 @@ func streamMbit(s *scenario.Scenario, at time.Duration) float64 {
 
 // allowance returns how long a node may take to make up a backlog.
 func allowance(s *scenario.Scenario, at time.Duration, backlog uint64, c conditions) time.Duration {
-	packed := s.Load.PackedBacklog(min(at, s.Duration), float64(backlog))
-	return catchUpBase + catchUpFactor*timeToCarry(s, at, uint64(packed), c)
+	compressed := s.Load.CompressedBacklog(min(at, s.Duration), float64(backlog))
+	return catchUpBase + catchUpFactor*timeToCarry(s, at, uint64(compressed), c)
 }
 
 // timeToCarry returns how long a backlog takes over what the stream leaves free of a node's narrowest link.

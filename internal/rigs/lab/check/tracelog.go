@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
-	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 

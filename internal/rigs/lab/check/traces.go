@@ -4,7 +4,7 @@ import (
 	"sort"
 	"time"
 
-	"tidewater.example/tidewater/internal/base/trace"
+	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 

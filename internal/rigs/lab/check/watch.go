@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/storage/vfs"
+	"tidewater.example/tidewater/internal/base/vfs"
 )
 
 // WatchDisk returns fs with every write searched for marked commands, and every

@@ -65,12 +65,12 @@ func TestPayloadsRepeatWithTheSeedAndDoNotCompress(t *testing.T) {
 	if !bytes.Equal(first, payloads(0)) || bytes.Equal(first[:1000], payloads(1)[:1000]) {
 		t.Error("payloads must depend on the seed and the client, and on nothing else")
 	}
-	var packed bytes.Buffer
-	w, _ := flate.NewWriter(&packed, flate.BestCompression)
+	var compressed bytes.Buffer
+	w, _ := flate.NewWriter(&compressed, flate.BestCompression)
 	_, _ = w.Write(first)
 	_ = w.Close()
-	if packed.Len() < len(first)*99/100 {
-		t.Errorf("%d bytes compress to %d", len(first), packed.Len())
+	if compressed.Len() < len(first)*99/100 {
+		t.Errorf("%d bytes compress to %d", len(first), compressed.Len())
 	}
 }
 

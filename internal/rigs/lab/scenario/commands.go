@@ -93,7 +93,7 @@ func sizesOf(commands [][]byte) (sizes []Size) {
 	return sizes
 }
 
-// savingOf returns the share that packing takes off a text that is sent over and over.
+// savingOf returns the share that compression takes off a text that is sent over and over.
 func savingOf(text []byte) (float64, error) {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
@@ -120,26 +120,26 @@ func (l Load) RandomAt(t time.Duration) bool {
 	return random
 }
 
-// PackedShareAt returns what packing leaves of the commands that are due at t.
-func (l Load) PackedShareAt(t time.Duration) float64 {
+// CompressedShareAt returns what compression leaves of the commands that are due at t.
+func (l Load) CompressedShareAt(t time.Duration) float64 {
 	if l.RandomAt(t) {
 		return 1
 	}
 	return 1 - l.Saving
 }
 
-// StreamRateAt returns the stream's rate at t, in bytes a second after packing.
+// StreamRateAt returns the stream's rate at t, in bytes a second after compression.
 func (l Load) StreamRateAt(t time.Duration) float64 {
-	return l.RateAt(t) * l.MeanBytes() * l.PackedShareAt(t)
+	return l.RateAt(t) * l.MeanBytes() * l.CompressedShareAt(t)
 }
 
-// PackedBacklog returns what packing leaves of the last bytes that were due before t.
-func (l Load) PackedBacklog(t time.Duration, bytes float64) (packed float64) {
+// CompressedBacklog returns what compression leaves of the last bytes that were due before t.
+func (l Load) CompressedBacklog(t time.Duration, bytes float64) (compressed float64) {
 	const step = 100 * time.Millisecond
 	changes := slices.ContainsFunc(l.Rate, func(r Rate) bool { return r.Random })
 	for ; changes && t > 0 && bytes > 0; t -= step {
 		due := min(l.RateAt(t-step)*l.MeanBytes()*step.Seconds(), bytes)
-		packed, bytes = packed+due*l.PackedShareAt(t-step), bytes-due
+		compressed, bytes = compressed+due*l.CompressedShareAt(t-step), bytes-due
 	}
-	return packed + bytes*l.PackedShareAt(t)
+	return compressed + bytes*l.CompressedShareAt(t)
 }

@@ -24,18 +24,18 @@ func readLoad(t *testing.T, keys, lines string) (*Scenario, error) {
 	return Read(filepath.Join(dir, "s.yaml"))
 }
 
-func TestTheStreamsRateIsWhatPackingLeaves(t *testing.T) {
+func TestTheStreamsRateIsWhatCompressionLeaves(t *testing.T) {
 	s, err := readLoad(t, "commands: dispatch", "")
 	if err != nil {
 		t.Fatal(err)
 	}
 	plain := 1000 * s.Load.MeanBytes()
 	for name, c := range map[string]struct{ got, want float64 }{
-		"as submitted":      {plain, 1.024e6},
-		"packed":            {s.Load.StreamRateAt(0), plain / 4.1},
-		"random":            {s.Load.StreamRateAt(5 * time.Second), plain},
-		"a packed backlog":  {s.Load.PackedBacklog(time.Second, 3*plain), 3 * plain / 4.1},
-		"a backlog of both": {s.Load.PackedBacklog(6*time.Second, 3*plain), plain + 2*plain/4.1},
+		"as submitted":         {plain, 1.024e6},
+		"packed":               {s.Load.StreamRateAt(0), plain / 4.1},
+		"random":               {s.Load.StreamRateAt(5 * time.Second), plain},
+		"a compressed backlog": {s.Load.CompressedBacklog(time.Second, 3*plain), 3 * plain / 4.1},
+		"a backlog of both":    {s.Load.CompressedBacklog(6*time.Second, 3*plain), plain + 2*plain/4.1},
 	} {
 		if math.Abs(c.got/c.want-1) > 0.04 {
 			t.Errorf("%s: %.0f bytes, want %.0f", name, c.got, c.want)

@@ -111,7 +111,7 @@ type Load struct {
 	Commands     dispatch.Profile `yaml:"commands"`
 	CommandsFile string           `yaml:"commands_file"`
 	Lines        [][]byte         `yaml:"-" json:"-"`
-	// Saving is the share of their bytes that packing takes off.
+	// Saving is the share of their bytes that compression takes off.
 	Saving float64 `yaml:"-"`
 }
 

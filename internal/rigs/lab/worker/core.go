@@ -5,15 +5,15 @@ import (
 	"reflect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/forced"
 	"tidewater.example/tidewater/internal/rigs/lab/check"
 	"tidewater.example/tidewater/internal/rigs/lab/shape"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 // coreServer is a production core on a disk that can be slowed and can lose power.
@@ -33,10 +33,10 @@ func startCore(ctx context.Context, env environment) (server, error) {
 	agreement, gossip := forced.Agreement(env.Order.Tune, env.random(1)), forced.Gossip(env.Order.Tune, env.random(0))
 	s := &coreServer{disk: faultfs.NewDisk(env.Disk.Data), log: env.log, tune: env.Order.Tune}
 	s.policies = append(s.policies, agreement, gossip)
-	packing := map[pack.Site]pack.Policy{}
-	for i, site := range []pack.Site{pack.Batches, pack.Blocks, pack.History} {
-		policy := forced.Packing(site, env.Order.Tune, env.random(uint64(2+i)))
-		packing[site], s.policies = policy, append(s.policies, policy)
+	compression := map[compress.Site]compress.Policy{}
+	for i, site := range []compress.Site{compress.Batches, compress.Blocks, compress.History} {
+		policy := forced.Compression(site, env.Order.Tune, env.random(uint64(2+i)))
+		compression[site], s.policies = policy, append(s.policies, policy)
 	}
 	s.obey(env.Order)
 	watched, err := env.log.WatchDisk(s.disk)
@@ -48,15 +48,15 @@ func startCore(ctx context.Context, env environment) (server, error) {
 			Credentials: credentials, Listen: env.Listen, Advertise: env.Advertise, Zone: env.Zone,
 			Network: env.table.Network(shape.ID(env.Member.ID)), Logger: env.logger,
 		},
-		Cores:   env.Cores,
-		DataDir: env.Disk.Data,
-		MarkDir: env.Disk.Memory,
-		Retain:  store.Retention{Bytes: env.Retain.MiB << 20, Age: env.Retain.Age},
-		FS:      watched,
-		Policy:  agreement,
-		Gossip:  gossip,
-		Packing: func(site pack.Site) pack.Policy { return packing[site] },
-		Trace:   env.trace,
+		Cores:       env.Cores,
+		DataDir:     env.Disk.Data,
+		MarkDir:     env.Disk.Memory,
+		Retain:      store.Retention{Bytes: env.Retain.MiB << 20, Age: env.Retain.Age},
+		FS:          watched,
+		Policy:      agreement,
+		Gossip:      gossip,
+		Compression: func(site compress.Site) compress.Policy { return compression[site] },
+		Trace:       env.trace,
 	})
 	return s, err
 }

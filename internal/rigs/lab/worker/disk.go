@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 )
 
 // Disk names a node's folders.

@@ -6,10 +6,10 @@ import (
 	"math"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -80,7 +80,7 @@ func (d *disk) opened(log *store.Log, state record.State) {
 		d.synced([]record.Record{b})
 	}
 	d.noteParked(log, state.Gap)
-	if state.Sure {
+	if state.Recovered {
 		d.trusted()
 	}
 	d.core.w.check.allDurable()
@@ -240,9 +240,9 @@ func (k *checker) block(c record.Core, b stream.Block) {
 	k.blockTime(previous, b)
 	k.leaseTime(previous, b)
 	k.blocks = append(k.blocks, b)
-	for motion := range facts.Motions(b.Format, b.Body) {
-		if facts.Reseats(stream.AppendEntry(nil, motion)) {
-			k.beforeChange, w.motions = b.NextIndex()-1, append(w.motions, motion.Data)
+	for metaChange := range metadata.Changes(b.Format, b.Body) {
+		if metadata.Reseats(stream.AppendEntry(nil, metaChange)) {
+			k.beforeChange, w.metaChanges = b.NextIndex()-1, append(w.metaChanges, metaChange.Data)
 		}
 	}
 }

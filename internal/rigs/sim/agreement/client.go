@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -8,13 +8,13 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/rigs/forced"
+	"tidewater.example/tidewater/internal/server/retention"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -27,7 +27,7 @@ type core struct {
 	clock      clock
 	wallOffset time.Duration // of a wrong wall clock
 	settings   forced.Settings
-	retention  facts.Retention
+	retention  metadata.Retention
 	process    *process     // nil while the core is down
 	gone       bool         // for good
 	left       bool         // it has lost its seat
@@ -40,7 +40,7 @@ type core struct {
 	// successor is the machine that has its address since a restore.
 	successor *core
 
-	formerRetentions []facts.Retention
+	formerRetentions []metadata.Retention
 }
 
 // clock runs at its own rate, and may jump ahead.
@@ -84,10 +84,10 @@ type process struct {
 	reads   []read
 
 	// history is the highest that it has seen.
-	history record.History
-	charter *record.Charter // yet to be stored
-	queued  []record.Record
-	writing []record.Record // being synced
+	history   record.History
+	bootstrap *record.Bootstrap // yet to be stored
+	queued    []record.Record
+	writing   []record.Record // being synced
 
 	feeds [record.MaxCores]paxos.Feed
 	// feedAt is when each of them is next looked at.
@@ -95,7 +95,7 @@ type process struct {
 
 	// scrubs counts those that are due.
 	scrubs    int
-	trimPoint trim.Point
+	trimPoint retention.Point
 
 	standing standing
 	stewarding
@@ -103,18 +103,18 @@ type process struct {
 
 // standing is what a trace reports when it changes.
 type standing struct {
-	sure, leading bool
-	late, gapped  bool
-	parent        paxos.Set
-	ballot        record.Ballot
-	incarnations  record.Incarnations
+	recovered, leading bool
+	late, gapped       bool
+	parent             paxos.Set
+	ballot             record.Ballot
+	incarnations       record.Incarnations
 }
 
 // newCore returns a founder.
 func newCore(w *world, id record.Core) *core {
 	c := newMachine(w, id, 0)
 	c.disk.draft()
-	w.lists = []facts.Cores{w.founders()}
+	w.lists = []metadata.Cores{w.founders()}
 	return c
 }
 
@@ -135,18 +135,18 @@ func (c *core) start() {
 	if err != nil {
 		w.fail(NoFailure, "core %d cannot replay its log: %v", c.id, err)
 	}
-	w.tracef("core %d starts: sure %v, whole %v, %+v, %d accepts", c.id, state.Sure, state.Voter.Whole, state.Last, len(state.Accepts))
+	w.tracef("core %d starts: sure %v, whole %v, %+v, %d accepts", c.id, state.Recovered, state.Voter.Whole, state.Last, len(state.Accepts))
 	p := &process{core: c, log: log, started: c.clock.read(w.Now())}
 	p.policy = forced.Agreement(c.settings, rand.New(rand.NewPCG(w.rng.Uint64(), 0)))
 	p.node = paxos.New(0, paxos.Config{
 		Self: c.id, Ticket: c.ticket, Spare: c.spare, Cores: w.founders(), Run: record.Run(w.rng.Uint64() | 1),
-		Charter: log.Charter(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
+		Bootstrap: log.Bootstrap(), Draw: stream.DrawEpoch(w.drawnAt, uint64(w.Now())+uint64(c.id)),
 		State: state, Sequencer: seq, Policy: benchingPolicy{p.policy, w}, KeepBytes: w.shape.keepBytes, Retention: c.retention,
 		Holes: log.Holes, Doubts: log.Doubts, ParkBytes: w.shape.parkBytes,
 	})
 	c.process, p.stamps = p, newStamps(p.node.View().Me().Run)
-	p.noteCharter(log.Charter())
-	if w.formatted && log.Charter().Waits() {
+	p.noteBootstrap(log.Bootstrap())
+	if w.formatted && log.Bootstrap().Waits() {
 		w.found()
 	}
 	p.startSteward(seq)
@@ -189,7 +189,7 @@ func (c *core) receive(from *core, m paxos.Message) {
 
 func (c *core) caughtUp() bool {
 	p := c.process
-	return c.gone || (p != nil && p.standing.sure && p.log.Last().NextIndex() > c.w.check.highestIndex &&
+	return c.gone || (p != nil && p.standing.recovered && p.log.Last().NextIndex() > c.w.check.highestIndex &&
 		!c.disk.unmended && !p.node.Filling())
 }
 
@@ -201,7 +201,7 @@ func (c *core) describe() string {
 	s := p.node.View().Me()
 	return fmt.Sprintf("core %d/%d: generation %d, voted in %d, sure %v, leading %v, ballot %s, proposed %d, vote %s:%d, chosen %s:%d, applied %d, passed %d, dropped %d, "+
 		"block %d, base %d, have %v, closed %d, incarnations %v, recovery %+v, transferring %v, blocked %v, %+v",
-		c.id, c.ticket, s.Generation, s.VotedIn, s.Sure, s.Leading, short(s.Ballot), s.Proposed, short(s.Vote.Ballot), s.Vote.To, short(s.Chosen.Ballot), s.Chosen.To,
+		c.id, c.ticket, s.Generation, s.VotedIn, s.Recovered, s.Leading, short(s.Ballot), s.Proposed, short(s.Vote.Ballot), s.Vote.To, short(s.Chosen.Ballot), s.Chosen.To,
 		s.Applied, s.Passed, s.Dropped, p.log.Last().Number, s.Disk.Base, s.Have, s.Closed, s.Incarnations, p.node.Recovery(),
 		p.node.Transferring(), p.node.View().BlockedFor, s.Opinion)
 }
@@ -269,7 +269,7 @@ func (p *process) poll() {
 	p.noteMended()
 	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
 	w.check.effects(p.id, p.answerable(effects))
-	p.checkFacts()
+	p.checkMetadata()
 	p.steward.AfterPoll(&effects)
 	p.endReads(effects.Read)
 	for _, send := range effects.Sends {
@@ -283,9 +283,9 @@ func (p *process) poll() {
 	for _, c := range p.callers {
 		c.tell(effects.Outcomes)
 	}
-	if effects.Charter != nil {
-		p.charter = effects.Charter
-		p.noteCharter(*effects.Charter)
+	if effects.Bootstrap != nil {
+		p.bootstrap = effects.Bootstrap
+		p.noteBootstrap(*effects.Bootstrap)
 	}
 	p.queued = append(p.queued, effects.Records...)
 	p.write()
@@ -301,7 +301,7 @@ func (p *process) poll() {
 
 func (p *process) noteStanding() {
 	me := p.node.View().Me()
-	was, is := p.standing, standing{sure: me.Sure, leading: me.Leading, late: me.Opinion.Late, gapped: me.Gapped(), parent: me.Opinion.Parent, ballot: me.Ballot, incarnations: me.Incarnations}
+	was, is := p.standing, standing{recovered: me.Recovered, leading: me.Leading, late: me.Opinion.Late, gapped: me.Gapped(), parent: me.Opinion.Parent, ballot: me.Ballot, incarnations: me.Incarnations}
 	if is == was {
 		return
 	}
@@ -312,7 +312,7 @@ func (p *process) noteStanding() {
 	if is.leading && (!was.leading || was.ballot != is.ballot) {
 		p.w.result.Ballots++
 	}
-	if is.sure && !was.sure {
+	if is.recovered && !was.recovered {
 		p.disk.trusted()
 	}
 }
@@ -348,7 +348,7 @@ func (p *process) feedWhenReady(to record.Core) {
 
 func (p *process) reportDisk() {
 	p.checkOldest()
-	report, free := trim.Describe(p.log), int64(math.MaxInt64)
+	report, free := retention.Describe(p.log), int64(math.MaxInt64)
 	if p.disk.low > 0 {
 		report.Low, free = true, 0
 	}
@@ -368,11 +368,11 @@ func (p *process) write() {
 			return
 		}
 		records := p.writing
-		if p.charter != nil && !p.disk.try(p.log.SetCharter(*p.charter)) || !p.disk.try(p.log.Append(records)) {
+		if p.bootstrap != nil && !p.disk.try(p.log.SetBootstrap(*p.bootstrap)) || !p.disk.try(p.log.Append(records)) {
 			return
 		}
 		p.disk.synced(records)
-		p.writing, p.charter = nil, nil
+		p.writing, p.bootstrap = nil, nil
 		p.do(func() {
 			p.node.Synced(p.now(), len(records))
 			p.reportDisk()

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -83,7 +83,7 @@ func (d *disk) restore() {
 	earlier.Dir, earlier.MarkDir = "/backup", "/backup-mark"
 	log, _, err := store.Open(earlier)
 	d.try(err)
-	d.try(log.SetCharter(record.Charter{Stage: record.Founded, Epoch: stream.Epoch{Number: stream.FirstEpoch, FirstIndex: 1}}))
+	d.try(log.SetBootstrap(record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: stream.FirstEpoch, FirstIndex: 1}}))
 	d.try(log.Close())
 	d.try(d.draftFrom(earlier.Dir))
 }
@@ -100,7 +100,7 @@ func (d *disk) open() (*store.Log, record.State) {
 	if log.Damage() != nil && !d.bad {
 		w.fail(Durable, "core %d found a good disk damaged: %v", d.core.id, log.Damage())
 	}
-	if !state.Sure {
+	if !state.Recovered {
 		w.result.Recoveries++
 	}
 	d.failing = false

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // DrawThin draws links that carry from 1.3 to 5 streams, so that one copy always fits.

@@ -1,8 +1,8 @@
 package agreement
 
 import (
-	"tidewater.example/tidewater/internal/agreement/sequencer"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 

@@ -5,7 +5,7 @@ package agreement
 import (
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -25,7 +25,7 @@ func (w *world) found() {
 }
 
 func (w *world) foundOnce() {
-	waits := func(c *core) bool { return !c.gone && c.process != nil && c.process.node.Charter().Waits() }
+	waits := func(c *core) bool { return !c.gone && c.process != nil && c.process.node.Bootstrap().Waits() }
 	w.operator.busy = slices.ContainsFunc(w.cores, waits) || len(w.check.blocks) == 0
 	if !w.operator.busy {
 		return

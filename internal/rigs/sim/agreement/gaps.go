@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // longSilence is more than any core waits for another that may have what it lacks.
-const longSilence = 6 * stream.Promise
+const longSilence = 6 * stream.DeliveryDeadline
 
 // gapShape is part of a shape. It is zero unless the run is in the latest format, in which gaps may be passed.
 type gapShape struct {
@@ -54,8 +54,8 @@ func (p *process) finalize() {
 	}
 	p.tasks.Go(func() {
 		for ctx := context.Background(); p.seq.Format() < stream.Format7; {
-			_ = p.steward.Decide(ctx, facts.Finalize{Format: stream.Format7}) // The loop looks at the result.
-			if p.tasks.Sleep(ctx, stream.Promise/20) != nil {
+			_ = p.steward.Decide(ctx, metadata.Finalize{Format: stream.Format7}) // The loop looks at the result.
+			if p.tasks.Sleep(ctx, stream.DeliveryDeadline/20) != nil {
 				return
 			}
 		}

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -110,7 +110,7 @@ func (p *process) scrubSoon() {
 // noteMended ends a disk's time as a bad one.
 func (p *process) noteMended() {
 	p.noteSpoiled()
-	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.sure && !p.standing.gapped && !p.node.Filling() && p.log.Uncovered() == 0 {
+	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.recovered && !p.standing.gapped && !p.node.Filling() && p.log.Uncovered() == 0 {
 		d.unmended = false
 		d.trusted()
 	}

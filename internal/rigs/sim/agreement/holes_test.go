@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // loseFirstBlocks deletes those on all of three disks, and then has an empty one refilled.
@@ -24,7 +24,7 @@ func loseFirstBlocks(seed uint64, byFault bool) error {
 		w.net.lay(w)
 		for place := range record.Core(3) {
 			w.cores = append(w.cores, newCore(w, place))
-			w.cores[place].retention = facts.Retention{}
+			w.cores[place].retention = metadata.Retention{}
 		}
 		w.clients, w.loaded = []*client{newClient(w)}, true
 		w.mend()

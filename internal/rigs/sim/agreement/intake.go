@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 // maxWaitingEntries bounds a core's intake. Clients resend what does not fit.
@@ -42,17 +42,17 @@ func (p *process) submit(now time.Duration) {
 		}
 		p.waitingBytes -= bytes
 		entries := sequencer.EncodeBatch(p.stamps.stamp(batch), 0)
-		p.node.SubmitPacked(now, entries, p.w.pack(entries))
+		p.node.SubmitCompressed(now, entries, p.w.compress(entries))
 	}
 }
 
-// pack returns a batch's packed form, or nil.
-func (w *world) pack(entries []byte) []byte {
-	if !w.options.Packed {
+// compress returns a batch's compressed form, or nil.
+func (w *world) compress(entries []byte) []byte {
+	if !w.options.Compressed {
 		return nil
 	}
-	row := w.packer.Append(nil, entries, pack.Level(w.rng.IntN(int(pack.Tight)+1)))
-	if !pack.Pays(len(entries), len(row)) {
+	row := w.compressor.Append(nil, entries, compress.Level(w.rng.IntN(int(compress.Tight)+1)))
+	if !compress.Pays(len(entries), len(row)) {
 		return nil
 	}
 	return row

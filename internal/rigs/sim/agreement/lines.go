@@ -15,12 +15,12 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/history"
-	"tidewater.example/tidewater/internal/storage/vfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -30,7 +30,7 @@ const steady, fickle = "steady", "fickle"
 // longState has two chunks, and no byte of the second is where the first has it.
 var longState = bytes.Repeat([]byte{1, 2, 3}, stream.ChunkBytes/3+100)
 
-// lines knows what was asked and answered, and none of the rules by which motions are judged.
+// lines knows what was asked and answered, and none of the rules by which metadata changes are judged.
 type lines struct {
 	w *world
 	// states has the bytes of each hash, and offeredAt when each was first offered at an index.
@@ -43,9 +43,9 @@ type lines struct {
 	acked  map[uint64]stream.Snapshot
 	newest uint64
 	// dockets has the encoding of each by its count, and places the count at each proposal's verdict.
-	dockets map[uint64][]byte
-	places  map[uint64]uint64
-	latest  facts.Docket
+	metaTables map[uint64][]byte
+	places     map[uint64]uint64
+	latest     metadata.Table
 	// givenUpBefore is the furthest that an operator has asked to trim past the snapshots.
 	givenUpBefore uint64
 }
@@ -54,7 +54,7 @@ type lines struct {
 func (w *world) startLines() {
 	l := &lines{
 		w: w, states: map[[sha256.Size]byte][]byte{}, offeredAt: map[stream.Snapshot]time.Duration{},
-		needed: map[stream.Snapshot]int{}, acked: map[uint64]stream.Snapshot{}, dockets: map[uint64][]byte{}, places: map[uint64]uint64{},
+		needed: map[stream.Snapshot]int{}, acked: map[uint64]stream.Snapshot{}, metaTables: map[uint64][]byte{}, places: map[uint64]uint64{},
 	}
 	w.lines = l
 	gap := w.between(100*time.Millisecond, 2*time.Second)
@@ -75,7 +75,7 @@ func (w *world) startLines() {
 				p.evenOut()
 			})
 		}
-		w.After(w.upTo(stream.Promise/4/time.Duration(len(w.cores))), chores)
+		w.After(w.upTo(stream.DeliveryDeadline/4/time.Duration(len(w.cores))), chores)
 	}
 	w.After(gap, ask)
 	w.After(gap, chores)
@@ -142,7 +142,7 @@ func (p *process) explainsFailedPublication(err error, troubled bool) bool {
 	_, trimmed := errors.AsType[*subscribe.TrimmedError](err)
 	var waits []string
 	if troubled {
-		causes = append(causes, facts.ErrUnknown)
+		causes = append(causes, metadata.ErrUnknown)
 		waits = []string{"the core does not vote", "no majority of the cores has", "this core's disk does not take"}
 	}
 	return conflicts || trimmed || slices.ContainsFunc(waits, func(wait string) bool { return strings.Contains(err.Error(), wait) }) ||
@@ -153,8 +153,8 @@ func (l *lines) noteMajority(s stream.Snapshot, majority int) {
 	l.needed[s] = min(cmp.Or(l.needed[s], majority), majority)
 }
 
-// stored returns the facts that the log holds.
-func (p *process) stored() facts.Docket { return p.inventory.Docket() }
+// stored returns the metadata that the log holds.
+func (p *process) stored() metadata.Table { return p.inventory.MetaTable() }
 
 // readOffers requires that the core serves each snapshot that it offers, with the bytes that were published.
 func (p *process) readOffers() {
@@ -172,7 +172,7 @@ func (p *process) readOffers() {
 }
 
 // obtainable reports whether a running core says that it has a snapshot.
-func (w *world) obtainable(s facts.Snapshot) bool {
+func (w *world) obtainable(s metadata.Snapshot) bool {
 	has := func(c *core) bool { return c.process != nil && c.process.inventory.Has(s.Snapshot) }
 	return slices.ContainsFunc(w.cores, has)
 }
@@ -184,9 +184,9 @@ func (l *lines) operate(p *process) {
 	case 0:
 		p.askTrim(before)
 	case 1:
-		p.decide(facts.Withdraw{Application: fickle, Index: p.stored().State.Lines[fickle].Newest().Index})
+		p.decide(metadata.Withdraw{Application: fickle, Index: p.stored().State.Lines[fickle].Newest().Index})
 	default:
-		p.decide(facts.Retire{Application: fickle})
+		p.decide(metadata.Retire{Application: fickle})
 	}
 }
 
@@ -201,24 +201,24 @@ func (l *lines) acknowledged(c record.Core, s stream.Snapshot) {
 	l.standing()
 }
 
-// docket takes a core's facts, whenever it starts or they change.
-func (l *lines) docket(c record.Core, d facts.Docket) {
+// metadata table takes a core's metadata, whenever it starts or they change.
+func (l *lines) metaTable(c record.Core, d metadata.Table) {
 	w, encoded := l.w, d.Encode()
-	if first, known := l.dockets[d.Count]; known && !bytes.Equal(first, encoded) {
-		w.fail(OneOrder, "core %d has the facts %s, and another had %s", c, encoded, first)
+	if first, known := l.metaTables[d.Count]; known && !bytes.Equal(first, encoded) {
+		w.fail(OneOrder, "core %d has the metadata %s, and another had %s", c, encoded, first)
 	}
-	if l.dockets[d.Count] = encoded; d.Count <= l.latest.Count {
+	if l.metaTables[d.Count] = encoded; d.Count <= l.latest.Count {
 		return
 	}
 	for i, ruling := range d.Latest {
 		place := d.Count - uint64(len(d.Latest)-1-i)
 		if first, known := l.places[ruling.ID]; known && first != place {
-			w.fail(ExactlyOnce, "core %d has judged the motion %d in places %d and %d", c, ruling.ID, first, place)
+			w.fail(ExactlyOnce, "core %d has judged the metadata change %d in places %d and %d", c, ruling.ID, first, place)
 		}
 		l.places[ruling.ID] = place
 	}
 	w.checkExpiry(l.latest.State, d.State)
-	l.latest, w.result.Motions = d, int(d.Count)
+	l.latest, w.result.MetaChanges = d, int(d.Count)
 	l.standing()
 	l.durable()
 }
@@ -234,7 +234,7 @@ func (l *lines) standing() {
 	newest := state.Lines[steady].Newest().Index
 	passed := newest > 0 && max(newest+1, l.givenUpBefore) < state.DeletedBefore()
 	if newest < l.newest || newest > l.w.check.highestIndex || passed {
-		l.w.fail(OneSnapshot, "a snapshot at index %d was acknowledged, and the facts are %+v", l.newest, state)
+		l.w.fail(OneSnapshot, "a snapshot at index %d was acknowledged, and the metadata is %+v", l.newest, state)
 	}
 }
 
@@ -263,7 +263,7 @@ func (d *disk) holds(name string) bool {
 	return slices.ContainsFunc(entries, func(e vfs.Entry) bool { return e.Name == name })
 }
 
-// settled reports whether a core has answered all calls, and has the latest facts, their trim point,
+// settled reports whether a core has answered all calls, and has the latest metadata, their trim point,
 // their snapshots and no others.
 func (l *lines) settled(c *core) bool {
 	p := c.process

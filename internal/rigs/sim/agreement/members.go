@@ -10,9 +10,9 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/rigs/forced"
 )
 
@@ -26,11 +26,11 @@ type seating struct {
 	// formers are no longer among them, since spares have replaced them. The oldest is first.
 	formers []*core
 	// lists has every generation that was seen, and the latest last.
-	lists []facts.Cores
+	lists []metadata.Cores
 	// vacated has the addresses that cores have moved from.
 	vacated []string
-	// motions has every decided one for a list.
-	motions [][]byte
+	// metadata changes has every decided one for a list.
+	metaChanges [][]byte
 	// benched are the places that every leader is made to set aside, and covered those that it is to cover.
 	benched, covered paxos.Set
 	// nominees, if there are any, ask to lead whenever the ballot is not theirs, and no core nominates otherwise.
@@ -41,34 +41,34 @@ type seating struct {
 	trap int
 }
 
-func (w *world) founders() facts.Cores {
+func (w *world) founders() metadata.Cores {
 	names := make([]string, w.shape.cores)
 	for place := range names {
 		names[place] = fmt.Sprint("core-", place)
 	}
-	return facts.Founders("simulated", names...)
+	return metadata.Founders("simulated", names...)
 }
 
-func (w *world) list() *facts.Cores { return &w.lists[len(w.lists)-1] }
+func (w *world) list() *metadata.Cores { return &w.lists[len(w.lists)-1] }
 
 // memberOf reports whether the core is among those of which a list needs a majority.
-func (c *core) memberOf(list *facts.Cores) bool {
-	return list.Holds(c.id, c.ticket) && list.Seats[c.id].Role != facts.Learner
+func (c *core) memberOf(list *metadata.Cores) bool {
+	return list.Holds(c.id, c.ticket) && list.Seats[c.id].Role != metadata.Learner
 }
 
-func (w *world) membersOf(list *facts.Cores) []*core {
+func (w *world) membersOf(list *metadata.Cores) []*core {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(c *core) bool { return !c.memberOf(list) })
 }
 
 func (w *world) majority() int { return len(w.membersOf(w.list()))/2 + 1 }
 
 // holder returns the machine that a list has in a place.
-func (w *world) holder(list *facts.Cores, place record.Core) *core {
+func (w *world) holder(list *metadata.Cores, place record.Core) *core {
 	return w.machines[slices.IndexFunc(w.machines, func(c *core) bool { return c.id == place && c.ticket == list.Seats[place].Ticket })]
 }
 
 // reseated takes a core's list. Machines that have lost their seats run on.
-func (w *world) reseated(list facts.Cores) {
+func (w *world) reseated(list metadata.Cores) {
 	if list.Generation <= w.list().Generation {
 		return
 	}
@@ -85,21 +85,21 @@ func (w *world) reseated(list facts.Cores) {
 }
 
 // checkWitnesses requires that no core is set aside beside a lone witness.
-func (w *world) checkWitnesses(next facts.Cores) {
-	with := func(role facts.Role) int {
+func (w *world) checkWitnesses(next metadata.Cores) {
+	with := func(role metadata.Role) int {
 		return allCores.Where(func(c record.Core) bool { return next.Seats[c].Role == role }).Len()
 	}
-	if with(facts.Aside) > 0 && with(facts.Voter) < 2 {
+	if with(metadata.Aside) > 0 && with(metadata.Voter) < 2 {
 		w.fail(Progress, "every commit needs one core in %s", next.Encode())
 	}
 }
 
-// checkList requires that no change undoes what an operator was granted. A motion names the generation
+// checkList requires that no change undoes what an operator was granted. A metadata change names the generation
 // after the one that it was made from, so none from an old list has just this one.
-func (w *world) checkList(next facts.Cores) {
+func (w *world) checkList(next metadata.Cores) {
 	last := w.list()
-	if !w.check.rolledBack && !slices.ContainsFunc(w.motions, func(m []byte) bool { return bytes.Contains(m, next.Encode()) }) {
-		w.fail(OneList, "no motion has asked for %s after %s", next.Encode(), last.Encode())
+	if !w.check.rolledBack && !slices.ContainsFunc(w.metaChanges, func(m []byte) bool { return bytes.Contains(m, next.Encode()) }) {
+		w.fail(OneList, "no metadata change has asked for %s after %s", next.Encode(), last.Encode())
 	}
 	for _, c := range w.machines {
 		had, has := last.Holds(c.id, c.ticket), next.Holds(c.id, c.ticket)
@@ -119,9 +119,9 @@ func (w *world) checkList(next facts.Cores) {
 
 // quorum reports whether the cores of which something holds include a majority of a list's
 // members, not all of them covered or set aside.
-func (w *world) quorum(list *facts.Cores, holds func(*core) bool) bool {
+func (w *world) quorum(list *metadata.Cores, holds func(*core) bool) bool {
 	holders := slices.DeleteFunc(w.membersOf(list), func(c *core) bool { return !holds(c) })
-	return 2*len(holders) > len(w.membersOf(list)) && slices.ContainsFunc(holders, func(c *core) bool { return list.Seats[c.id].Role == facts.Voter })
+	return 2*len(holders) > len(w.membersOf(list)) && slices.ContainsFunc(holders, func(c *core) bool { return list.Seats[c.id].Role == metadata.Voter })
 }
 
 // onMajority requires that a command which has just been committed is on a quorum's disks. A bad disk may have had it.
@@ -143,7 +143,7 @@ func (w *world) goodMajority() bool {
 			bad++
 		}
 	}
-	return staying > bad && all(w.lists, func(list facts.Cores) bool {
+	return staying > bad && all(w.lists, func(list metadata.Cores) bool {
 		members := w.membersOf(&list)
 		return 2*len(slices.DeleteFunc(slices.Clone(members), good)) < len(members)
 	})
@@ -174,9 +174,9 @@ func (w *world) changeBesideBadDisks() {
 }
 
 // amend asks for a change, unless the core refuses it at once. While the faults last, half go as operators' requests,
-// and the others as motions from a list that may be old.
-func (w *world) amend(p *process, list facts.Cores, place record.Core, seat facts.Seat) bool {
-	motion, err := p.node.Amend(list, place, seat)
+// and the others as metadata changes from a list that may be old.
+func (w *world) amend(p *process, list metadata.Cores, place record.Core, seat metadata.Seat) bool {
+	metaChange, err := p.node.Amend(list, place, seat)
 	if w.tracef("core %d is asked for %+v in place %d: %v", p.id, seat, place, err); err != nil {
 		return false
 	}
@@ -185,12 +185,12 @@ func (w *world) amend(p *process, list facts.Cores, place record.Core, seat fact
 		p.requestSeat(place, list.Seats[place], seat)
 		return true
 	}
-	p.decide(motion)
+	p.decide(metaChange)
 	return true
 }
 
 // requestSeat requires that a request which succeeds has been granted.
-func (p *process) requestSeat(place record.Core, was, seat facts.Seat) {
+func (p *process) requestSeat(place record.Core, was, seat metadata.Seat) {
 	request := &v1.ChangeCoresRequest{Name: seat.Name}
 	switch {
 	case was.Role == "":
@@ -202,7 +202,7 @@ func (p *process) requestSeat(place record.Core, was, seat facts.Seat) {
 		request.Change = &v1.ChangeCoresRequest_Remove{Remove: &v1.RemoveCore{ShortenRetention: true}}
 	}
 	p.call(request, func(ctx context.Context) error {
-		w, err := p.w, p.steward.ChangeCores(ctx, "operator", request, &facts.Revocation{})
+		w, err := p.w, p.steward.ChangeCores(ctx, "operator", request, &metadata.Revocation{})
 		is := w.list().Seats[place]
 		granted := is.Address == seat.Address || slices.Contains(w.vacated, seat.Address)
 		if request.GetRemove() != nil {
@@ -215,14 +215,14 @@ func (p *process) requestSeat(place record.Core, was, seat facts.Seat) {
 	})
 }
 
-func (w *world) addCore(p *process, list facts.Cores) {
+func (w *world) addCore(p *process, list metadata.Cores) {
 	free := (allCores &^ p.node.View().All).Where(func(record.Core) bool { return len(w.machines) < maxMachines })
 	if free == 0 {
 		return
 	}
 	place, ticket := pick(w.rng, free.First(), pick(w.rng, slices.Collect(free.All())...)), uint64(len(w.machines))
 	name := fmt.Sprint("added-", ticket)
-	if w.amend(p, list, place, facts.Seat{Name: name, Address: w.newAddress(name), Ticket: ticket, Role: facts.Learner}) {
+	if w.amend(p, list, place, metadata.Seat{Name: name, Address: w.newAddress(name), Ticket: ticket, Role: metadata.Learner}) {
 		c := newMachine(w, place, ticket)
 		c.settings = p.settings
 		c.disk.copy()
@@ -230,7 +230,7 @@ func (w *world) addCore(p *process, list facts.Cores) {
 	}
 }
 
-func (w *world) removeCore(p *process, list facts.Cores) {
+func (w *world) removeCore(p *process, list metadata.Cores) {
 	c := w.victim()
 	if !list.Holds(c.id, c.ticket) {
 		return
@@ -241,7 +241,7 @@ func (w *world) removeCore(p *process, list facts.Cores) {
 }
 
 // moveCore stops a core, and takes it to a machine with an empty disk, or with any other.
-func (w *world) moveCore(p *process, list facts.Cores) {
+func (w *world) moveCore(p *process, list metadata.Cores) {
 	c, lasting := w.victim(), w.lasting()
 	w.loseDisk(c, lasting)
 	w.After(w.upTo(lasting), func() {
@@ -315,7 +315,7 @@ func (w *world) layTrap() {
 func (w *world) springTrap(p *process, records []record.Record) {
 	if w.trap == 0 || !w.faulty || !p.standing.leading || !slices.ContainsFunc(records, func(r record.Record) bool {
 		batch, ok := r.(record.Batch)
-		return ok && facts.Reseats(batch.Entries)
+		return ok && metadata.Reseats(batch.Entries)
 	}) {
 		return
 	}
@@ -325,7 +325,7 @@ func (w *world) springTrap(p *process, records []record.Record) {
 	cores := w.some(p.core, len(w.cores))
 	if w.chance(0.8) {
 		rank := func(c *core) int {
-			return slices.Index([]facts.Role{facts.Covered, facts.Learner, facts.Aside}, w.list().Seats[c.id].Role)
+			return slices.Index([]metadata.Role{metadata.Covered, metadata.Learner, metadata.Aside}, w.list().Seats[c.id].Role)
 		}
 		slices.SortStableFunc(cores[1:], func(a, b *core) int { return rank(b) - rank(a) })
 	}
@@ -361,7 +361,7 @@ type benchingPolicy struct {
 func (p benchingPolicy) Plan(v *paxos.View) paxos.Plan {
 	plan := p.AgreementPolicy.Plan(v)
 	if p.w.nominees != 0 {
-		plan.Nominate, plan.Opinion.Heir = p.w.nominees.Has(v.Self) && v.Me().Ballot.Run != v.Me().Run, v.Self
+		plan.Nominate, plan.Opinion.Successor = p.w.nominees.Has(v.Self) && v.Me().Ballot.Run != v.Me().Run, v.Self
 	}
 	if p.w.shape.eager && p.w.faulty {
 		plan.Pass, plan.Opinion.Ahead = true, v.Me().Gapped()
@@ -376,7 +376,7 @@ func (p benchingPolicy) Plan(v *paxos.View) paxos.Plan {
 func (w *world) seatsSettled() bool {
 	return all(w.cores, func(c *core) bool {
 		seat := w.list().Seats[c.id]
-		return c.gone || (seat.Role == facts.Voter || seat.Role == facts.Covered) && !seat.Leaving
+		return c.gone || (seat.Role == metadata.Voter || seat.Role == metadata.Covered) && !seat.Leaving
 	})
 }
 

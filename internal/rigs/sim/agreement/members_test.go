@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 )
 
@@ -209,7 +209,7 @@ func (w *world) trapReturn(step int) {
 func TestChangesHoldUpNoCommitForLong(t *testing.T) {
 	t.Parallel()
 	play(t, 5*time.Millisecond, func(w *world) {
-		change := func(place record.Core, seat facts.Seat) {
+		change := func(place record.Core, seat metadata.Seat) {
 			p, generation := w.cores[0].process, w.list().Generation
 			if w.cores[0].id == place {
 				p = w.cores[1].process
@@ -231,7 +231,7 @@ func TestChangesHoldUpNoCommitForLong(t *testing.T) {
 			seat.Leaving = true
 			change(place, seat)
 			newMachine(w, place, ticket+1).start()
-			change(place, facts.Seat{Name: "new", Ticket: ticket + 1, Role: facts.Learner})
+			change(place, metadata.Seat{Name: "new", Ticket: ticket + 1, Role: metadata.Learner})
 		}
 		if t.Logf("the longest gap is %v", *gap); *gap > 60*time.Millisecond {
 			t.Error("that is over two round trips to a majority")
@@ -274,7 +274,7 @@ func (w *world) watchGaps() *time.Duration {
 	var look func()
 	look = func() {
 		for _, c := range w.cores {
-			if last := c.process.node.LastIndex(); last != index[c] || w.list().Seats[c.id].Role != facts.Voter {
+			if last := c.process.node.LastIndex(); last != index[c] || w.list().Seats[c.id].Role != metadata.Voter {
 				index[c], since[c] = last, w.Now()
 			}
 			longest = max(longest, w.Now()-since[c])

@@ -3,7 +3,7 @@ package agreement
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 )
 
 // pipe carries payloads at a limited rate. The links that share it take turns, as

@@ -23,7 +23,7 @@ var stagedBy = map[string]string{
 	"a leader needs no witness":                       "TestNoCoreLeadsByPromisesThatNoWitnessKnows",
 	"votes of an earlier incarnation count":           "TestAVoteEndsWithItsDisk",
 	"a start trusts the blocks of the last frame":     "TestNoBlockRestsOnASyncThatFailed",
-	"a gap's ledger obliges nobody":                   "TestParkedSlotsOutlastTheOnlyLevelCoreAndRestarts",
+	"a gap's promise obliges nobody":                  "TestParkedSlotsOutlastTheOnlyLevelCoreAndRestarts",
 	"a gap is left out of a new segment":              "TestParkedSlotsOutlastTheOnlyLevelCoreAndRestarts",
 	"a gap is given up before all have answered":      "TestLostDisksWaitForTheLastHolderOfAGap",
 	"a gap is given up although a core has its slots": "TestABlackoutKeepsWhatIsParked",
@@ -36,133 +36,133 @@ func TestPlantedDefects(t *testing.T) {
 	safety = append(safety, agreement.CurrentRead)
 	for name, edit := range map[string]plant.Edit{
 		"a quorum one short, 3 of 7": {
-			File: "internal/agreement/paxos/slots.go", Old: "quorum := n.members.counted.majority()", New: "quorum := n.members.counted.majority() - n.view.All.Len()/7",
+			File: "internal/consensus/paxos/slots.go", Old: "quorum := n.members.counted.majority()", New: "quorum := n.members.counted.majority() - n.view.All.Len()/7",
 		},
 		"an acknowledgment before fsync": {
-			File: "internal/agreement/paxos/disk.go", Old: "if len(n.disk.unsynced) == 0 {", New: "if true {",
+			File: "internal/consensus/paxos/disk.go", Old: "if len(n.disk.unsynced) == 0 {", New: "if true {",
 		},
 		"a new leader ignores accepted values": {
-			File: "internal/agreement/paxos/leader.go", Old: "n.highestAccepts(promised)", New: "n.highestAccepts(0)",
+			File: "internal/consensus/paxos/leader.go", Old: "n.highestAccepts(promised)", New: "n.highestAccepts(0)",
 		},
 		"a read goes by what the cores have applied": {
-			File: "internal/agreement/paxos/read.go", Old: "Slot: n.lastAccepted()", New: "Slot: n.me.Applied",
+			File: "internal/consensus/paxos/read.go", Old: "Slot: n.lastAccepted()", New: "Slot: n.me.Applied",
 		},
 		"a read shares a round that has begun": {
-			File: "internal/agreement/paxos/read.go", Old: "round.number <= a.To.Round", New: "round.number <= a.To.Round+1",
+			File: "internal/consensus/paxos/read.go", Old: "round.number <= a.To.Round", New: "round.number <= a.To.Round+1",
 		},
 		"a read takes the leader's word": {
-			File: "internal/agreement/paxos/read.go", Old: "n.members.counted.quorum(applied)", New: "applied.Has(n.me.Ballot.Core)",
+			File: "internal/consensus/paxos/read.go", Old: "n.members.counted.quorum(applied)", New: "applied.Has(n.me.Ballot.Core)",
 		},
 		"repeats are not dropped": {
-			File: "internal/agreement/sequencer/table.go", Old: "case seq > c.lastSeq:", New: "case true:",
+			File: "internal/consensus/sequencer/table.go", Old: "case seq > c.lastSeq:", New: "case true:",
 		},
 		"an earlier process is not shut out": {
-			File: "internal/agreement/sequencer/table.go", Old: "case from.Turn < c.turn &&", New: "case false &&",
+			File: "internal/consensus/sequencer/table.go", Old: "case from.Turn < c.turn &&", New: "case false &&",
 		},
 		"a late opening takes the turn": {
-			File: "internal/agreement/sequencer/session.go", Old: "case o.Replaces != c.turn:", New: "case false:",
+			File: "internal/consensus/sequencer/session.go", Old: "case o.Replaces != c.turn:", New: "case false:",
 		},
 		"a search starts too early in the log": {
-			File: "internal/agreement/sequencer/cache.go", Old: "miss.Block, 0;", New: "miss.Block/2, 0;",
+			File: "internal/consensus/sequencer/cache.go", Old: "miss.Block, 0;", New: "miss.Block/2, 0;",
 		},
 		"an old disk votes at once": {
-			File: "internal/agreement/paxos/node.go", Old: "Sure: cfg.State.Sure &&", New: "Sure: cfg.State.Voter.Whole &&",
+			File: "internal/consensus/paxos/node.go", Old: "Recovered: cfg.State.Recovered &&", New: "Recovered: cfg.State.Voter.Whole &&",
 		},
 		"votes of an earlier incarnation count": {
-			File: "internal/agreement/paxos/slots.go", Old: " && n.current(&p.Status)", New: "",
+			File: "internal/consensus/paxos/slots.go", Old: " && n.current(&p.Status)", New: "",
 		},
 		"recovery settles for a sure core less": {
-			File: "internal/agreement/paxos/recovery.go", Old: "r.Needed = roles.majority()", New: "r.Needed = max(roles.majority()-1, 1)",
+			File: "internal/consensus/paxos/recovery.go", Old: "r.Needed = roles.majority()", New: "r.Needed = max(roles.majority()-1, 1)",
 		},
 		"a core votes past a change": {
-			File: "internal/agreement/paxos/slots.go", Old: " && !n.log.slots[to].reseats", New: "",
+			File: "internal/consensus/paxos/slots.go", Old: " && !n.log.slots[to].reseats", New: "",
 		},
 		"votes of any generation count": {
-			File: "internal/agreement/paxos/slots.go", Old: " && p.VotedIn == n.members.applied.Generation", New: "",
+			File: "internal/consensus/paxos/slots.go", Old: " && p.VotedIn == n.members.applied.Generation", New: "",
 		},
 		"the votes of a learner count": {
-			File: "internal/agreement/paxos/slots.go", Old: "range n.members.counted.members().All()", New: "range n.view.All.All()",
+			File: "internal/consensus/paxos/slots.go", Old: "range n.members.counted.members().All()", New: "range n.view.All.All()",
 		},
 		"a commit needs no witness": {
-			File: "internal/agreement/paxos/slots.go", Old: "n.members.counted.witnesses.Has(c)", New: "true",
+			File: "internal/consensus/paxos/slots.go", Old: "n.members.counted.witnesses.Has(c)", New: "true",
 		},
 		"a leader needs no witness": {
-			File: "internal/agreement/paxos/members.go", Old: " && cores&r.witnesses != 0", New: "",
+			File: "internal/consensus/paxos/members.go", Old: " && cores&r.witnesses != 0", New: "",
 		},
 		"setting a core aside makes quorums smaller": {
-			File: "internal/agreement/paxos/members.go", Old: "return r.members().Len()/2 + 1", New: "return r.members().Len()/2 + 1 - min(r.aside.Len(), r.members().Len()/2)",
+			File: "internal/consensus/paxos/members.go", Old: "return r.members().Len()/2 + 1", New: "return r.members().Len()/2 + 1 - min(r.aside.Len(), r.members().Len()/2)",
 		},
 		"a core comes back in one step": {
-			File: "internal/agreement/paxos/members.go", Old: "list.Frozen = false\n\t\t\treturn list", New: "next.Frozen = false",
+			File: "internal/consensus/paxos/members.go", Old: "list.Frozen = false\n\t\t\treturn list", New: "next.Frozen = false",
 		},
 		"some of the witnesses vouch for a covered core": {
-			File: "internal/agreement/paxos/recovery.go", Old: "r.Witnesses&^r.Sure == 0", New: "r.Witnesses&r.Sure != 0",
+			File: "internal/consensus/paxos/recovery.go", Old: "r.Witnesses&^r.Recovered == 0", New: "r.Witnesses&r.Recovered != 0",
 		},
 		"a change made from an old list is granted": {
-			File: "internal/agreement/facts/cores.go", Old: "if r.Cores.Generation != s.Cores.Generation+1 {", New: "if r.Cores.Generation = s.Cores.Generation + 1; false {",
+			File: "internal/consensus/metadata/cores.go", Old: "if r.Cores.Generation != s.Cores.Generation+1 {", New: "if r.Cores.Generation = s.Cores.Generation + 1; false {",
 		},
 		"recovery adopts no accepts": {
-			File: "internal/agreement/paxos/recovery.go", Old: "range n.highestAccepts(absorbed)", New: "range n.highestAccepts(0)",
+			File: "internal/consensus/paxos/recovery.go", Old: "range n.highestAccepts(absorbed)", New: "range n.highestAccepts(0)",
 		},
 		"a leader takes the first value, not that of the highest ballot": {
-			File: "internal/agreement/paxos/ledger.go", Old: "a.Ballot.Compare(highest[i].Ballot) > 0", New: "highest[i].Ballot.Round == 0",
+			File: "internal/consensus/paxos/promise.go", Old: "a.Ballot.Compare(highest[i].Ballot) > 0", New: "highest[i].Ballot.Round == 0",
 		},
 		"undecided proposals keep their branch after a blackout": {
-			File: "internal/agreement/paxos/blackout.go", Old: "open[i].Value.Branch = n.me.Branch", New: "_ = i",
+			File: "internal/consensus/paxos/blackout.go", Old: "open[i].Value.Branch = n.me.Branch", New: "_ = i",
 		},
 		"a former machine counts beside its spare": {
-			File: "internal/agreement/record/spare.go", Old: "return s.Ticket == ticket && s.Since > since", New: "return false",
+			File: "internal/consensus/record/spare.go", Old: "return s.Ticket == ticket && s.Since > since", New: "return false",
 		},
 		"a blackout renames what the disks prove decided": {
-			File: "internal/agreement/paxos/blackout.go", Old: "n.learn(n.proven()...)", New: "",
+			File: "internal/consensus/paxos/blackout.go", Old: "n.learn(n.proven()...)", New: "",
 		},
 		"the leader's fast clock is believed": {
-			File: "internal/agreement/paxos/clock.go", Old: "median.Add(MaxClockLead)", New: "median.Add(time.Minute)",
+			File: "internal/consensus/paxos/clock.go", Old: "median.Add(MaxClockLead)", New: "median.Add(time.Minute)",
 		},
 		"the leader's slow clock is believed": {
-			File: "internal/agreement/paxos/clock.go", Old: "max(n.me.Clock, median)", New: "n.me.Clock",
+			File: "internal/consensus/paxos/clock.go", Old: "max(n.me.Clock, median)", New: "n.me.Clock",
 		},
 		"a status that was long under way is a fresh reading": {
-			File: "internal/agreement/paxos/clock.go", Old: ".Abs()-returnGrace", New: ".Abs()-time.Hour",
+			File: "internal/consensus/paxos/clock.go", Old: ".Abs()-returnGrace", New: ".Abs()-time.Hour",
 		},
 		"leases run on the wall clocks": {
-			File: "internal/agreement/record/step.go", Old: "clock.Time += stream.Time(v.Step.Micros)", New: "clock.Time = max(clock.Time, v.Time)",
+			File: "internal/consensus/record/step.go", Old: "clock.Time += stream.Time(v.Step.Micros)", New: "clock.Time = max(clock.Time, v.Time)",
 		},
 		"a step counts after any values": {
-			File: "internal/agreement/record/step.go", Old: "case v.Step.After == clock.Trail:", New: "default:",
+			File: "internal/consensus/record/step.go", Old: "case v.Step.After == clock.Trail:", New: "default:",
 		},
 		"a new leader's step overlaps those that it proposes again": {
-			File: "internal/agreement/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.log.knownAt",
+			File: "internal/consensus/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.log.knownAt",
 		},
 		"a new leader counts from its election": {
-			File: "internal/agreement/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.now",
+			File: "internal/consensus/paxos/leader.go", Old: "n.lead.unsealed = true", New: "n.lead.unsealed, n.lead.steps.knownAt = true, n.now",
 		},
 		"two states at one index are granted": {
-			File: "internal/agreement/facts/snapshots.go", Old: "kept.Index > 0 && kept.Snapshot != next", New: "kept.Index > 0 && false",
+			File: "internal/consensus/metadata/snapshots.go", Old: "kept.Index > 0 && kept.Snapshot != next", New: "kept.Index > 0 && false",
 		},
 		"a snapshot is granted behind a trim": {
-			File: "internal/agreement/facts/snapshots.go", Old: "case index+1 < s.ReleasedBefore:", New: "case false:",
+			File: "internal/consensus/metadata/snapshots.go", Old: "case index+1 < s.ReleasedBefore:", New: "case false:",
 		},
 		"a publish outlives a sweep": {
-			File: "internal/agreement/facts/snapshots.go", Old: "p.Sweeps != s.SweepsOf(next.Snapshot)", New: "false",
+			File: "internal/consensus/metadata/snapshots.go", Old: "p.Sweeps != s.SweepsOf(next.Snapshot)", New: "false",
 		},
 		"a sweep takes bytes that were asked for since": {
-			File: "internal/storage/snapshot/shelf.go", Old: "f.hold == hold", New: "f.hold >= hold",
+			File: "internal/server/snapshot/shelf.go", Old: "f.hold == hold", New: "f.hold >= hold",
 		},
 		"a publisher hears one core too few": {
-			File: "internal/storage/snapshot/peers.go", Old: "peers, majorityOf(peers)-1,", New: "peers, majorityOf(peers)-2,",
+			File: "internal/server/snapshot/peers.go", Old: "peers, majorityOf(peers)-1,", New: "peers, majorityOf(peers)-2,",
 		},
 		"a sweep waits for no decision": {
-			File: "internal/storage/snapshot/keeper.go", Old: " || k.decide(ctx, unwanted.Motion()) != nil", New: "",
+			File: "internal/server/snapshot/keeper.go", Old: " || k.decide(ctx, unwanted.MetaChange()) != nil", New: "",
 		},
 		"an operator's trim passes the snapshots": {
-			File: "internal/storage/snapshot/trim.go", Old: "PastSnapshot: pastSnapshot", New: "PastSnapshot: true",
+			File: "internal/server/snapshot/trim.go", Old: "PastSnapshot: pastSnapshot", New: "PastSnapshot: true",
 		},
 		"readers lose the command at the trim point": {
-			File: "internal/storage/trim/point.go", Old: "OldestAfterTrim(index)", New: "OldestAfterTrim(index + 1)",
+			File: "internal/server/retention/point.go", Old: "OldestAfterTrim(index)", New: "OldestAfterTrim(index + 1)",
 		},
-		"a refused motion passes for granted": {
-			File: "internal/server/steward/motions.go", Old: "verdict = err", New: "verdict = nil",
+		"a refused metadata change passes for granted": {
+			File: "internal/server/steward/metachanges.go", Old: "verdict = err", New: "verdict = nil",
 		},
 		"a change that is not decided passes for done": {
 			File: "internal/server/steward/changes.go", Old: "return connect.NewError(connect.CodeUnavailable, err)", New: "return nil",
@@ -171,52 +171,52 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/server/steward/scrub.go", Old: "Rest: rest}.Run()", New: "Rest: rest}.Rest(1)",
 		},
 		"a spare's record drops its seat": {
-			File: "internal/server/steward/spares.go", Old: "next := list.Cores", New: "next := list.Told; next.Seats[list.Unrecorded[0]] = facts.Seat{}",
+			File: "internal/server/steward/spares.go", Old: "next := list.Cores", New: "next := list.Told; next.Seats[list.Unrecorded[0]] = metadata.Seat{}",
 		},
-		"a motion is judged again": {
-			File: "internal/agreement/facts/facts.go", Old: "; repeat || !d.covers(seen)", New: "; repeat && !d.covers(seen)",
+		"a metadata change is judged again": {
+			File: "internal/consensus/metadata/metadata.go", Old: "; repeat || !d.covers(seen)", New: "; repeat && !d.covers(seen)",
 		},
-		"a checkpoint forgets the facts": {
-			File: "internal/agreement/sequencer/table.go", Old: "len(t.clients)), t.docket", New: "len(t.clients)), facts.Docket{}",
+		"a checkpoint forgets the metadata": {
+			File: "internal/consensus/sequencer/table.go", Old: "len(t.clients)), t.metaTable", New: "len(t.clients)), metadata.Table{}",
 		},
 		"a checkpoint takes commands that nobody gave up": {
-			File: "internal/agreement/paxos/transfer.go", Old: "last.NextIndex() > n.view.DeletedBefore()", New: "false",
+			File: "internal/consensus/paxos/transfer.go", Old: "last.NextIndex() > n.view.DeletedBefore()", New: "false",
 		},
 		"the core that keeps least holds": {
-			File: "internal/storage/trim/trim.go", Old: "least = min(least, own)", New: "least = max(least%math.MaxUint64, own)",
+			File: "internal/server/retention/retention.go", Old: "least = min(least, own)", New: "least = max(least%math.MaxUint64, own)",
 		},
 		"a retention passes the snapshots": {
-			File: "internal/agreement/facts/retention.go", Old: "min(e.Before, floor, ", New: "min(e.Before, floor|e.Before, ",
+			File: "internal/consensus/metadata/retention.go", Old: "min(e.Before, floor, ", New: "min(e.Before, floor|e.Before, ",
 		},
 		"a value orders its batches after any others": {
-			File: "internal/agreement/record/step.go", Old: "max(v.Step.After, 1) != max(trail, 1)", New: "false",
+			File: "internal/consensus/record/step.go", Old: "max(v.Step.After, 1) != max(trail, 1)", New: "false",
 		},
 		"a leader orders batches that blocks may have had": {
-			File: "internal/agreement/paxos/slots.go", Old: "max(n.origins[c].blindTo, last)", New: "0",
+			File: "internal/consensus/paxos/slots.go", Old: "max(n.origins[c].blindTo, last)", New: "0",
 		},
 		"an open block gets the time after an outage": {
-			File: "internal/agreement/paxos/leader.go", Old: "n.endOldBlock()", New: "",
+			File: "internal/consensus/paxos/leader.go", Old: "n.endOldBlock()", New: "",
 		},
 		"time may go back": {
-			File: "internal/agreement/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
+			File: "internal/consensus/sequencer/sequencer.go", Old: "max(s.time, s.last.Time)", New: "s.time",
 		},
 		"a gap ends with what is only proposed": {
-			File: "internal/agreement/paxos/gap.go", Old: "Slot: leader.Applied, Trail", New: "Slot: max(leader.Applied, leader.Proposed), Trail",
+			File: "internal/consensus/paxos/gap.go", Old: "Slot: leader.Applied, Trail", New: "Slot: max(leader.Applied, leader.Proposed), Trail",
 		},
-		"a gap's ledger obliges nobody": {
-			File: "internal/agreement/paxos/ledger.go", Old: "s.floor() <= n.me.Applied", New: "s.Applied <= n.me.Applied",
+		"a gap's promise obliges nobody": {
+			File: "internal/consensus/paxos/promise.go", Old: "s.floor() <= n.me.Applied", New: "s.Applied <= n.me.Applied",
 		},
 		"a gap is left out of a read": {
-			File: "internal/agreement/paxos/read.go", Old: "return n.me.floor()", New: "return n.me.Applied",
+			File: "internal/consensus/paxos/read.go", Old: "return n.me.floor()", New: "return n.me.Applied",
 		},
 		"a gap closes with any accepts": {
-			File: "internal/agreement/paxos/parking.go", Old: "if trail == mark.Trail {", New: "if true {",
+			File: "internal/consensus/paxos/parking.go", Old: "if trail == mark.Trail {", New: "if true {",
 		},
 		"a gap is given up before all have answered": {
-			File: "internal/agreement/paxos/parking.go", Old: "r.Answered != n.othersAsked() || !r.Enough || r.SureSuffice", New: "false",
+			File: "internal/consensus/paxos/parking.go", Old: "r.Answered != n.othersAsked() || !r.Enough || r.RecoveredSuffice", New: "false",
 		},
 		"a gap is given up although a core has its slots": {
-			File: "internal/agreement/paxos/parking.go", Old: "return holders == 0 &&", New: "return holders|1 != 0 &&",
+			File: "internal/consensus/paxos/parking.go", Old: "return holders == 0 &&", New: "return holders|1 != 0 &&",
 		},
 		"a gap is left out of a new segment": {
 			File: "internal/storage/store/append.go", Old: "if w.gap.End().Slot > 0 {", New: "if false {",
@@ -228,7 +228,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/storage/store/publish.go", Old: "err = f.fs.SyncDir(f.dir)", New: "if name == metaName { err = f.fs.SyncDir(f.dir) }",
 		},
 		"a start trusts the blocks of the last frame": {
-			File: "internal/storage/store/open.go", Old: "if sure && marked == l.w.synced {", New: "if true {",
+			File: "internal/storage/store/open.go", Old: "if recovered && marked == l.w.synced {", New: "if true {",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -255,18 +255,18 @@ func TestPlantedDefects(t *testing.T) {
 func TestPlantedTinyBounds(t *testing.T) {
 	var edits []plant.Edit
 	for _, bound := range []struct{ file, name, value string }{
-		{"agreement/paxos/disk.go", "maxUnsyncedBytes", "4096"},
-		{"agreement/paxos/slots.go", "maxAheadSlots", "16"},
-		{"agreement/paxos/slots.go", "maxAheadBytes", "4096"},
-		{"agreement/record/gap.go", "MaxStretches", "3"},
-		{"agreement/paxos/repair.go", "maxFetchSlots", "4"},
-		{"agreement/paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
-		{"agreement/paxos/spread.go", "maxOpenBytes", "2048"},
-		{"agreement/paxos/transfer.go", "maxWindowBytes", "4096"},
-		{"agreement/paxos/holes.go", "fillWindowBytes, fillRunBytes", "1024, 2048 //"},
-		{"agreement/paxos/feed.go", "basePieceBytes", "64"},
-		{"agreement/sequencer/sequencer.go", "fullBlockBytes", "64"},
-		{"agreement/sequencer/sequencer.go", "fullBlockSlots", "4"},
+		{"consensus/paxos/disk.go", "maxUnsyncedBytes", "4096"},
+		{"consensus/paxos/slots.go", "maxAheadSlots", "16"},
+		{"consensus/paxos/slots.go", "maxAheadBytes", "4096"},
+		{"consensus/record/gap.go", "MaxStretches", "3"},
+		{"consensus/paxos/repair.go", "maxFetchSlots", "4"},
+		{"consensus/paxos/repair.go", "maxWantBytes, minWants, maxWants", "4096, 8, 14 //"},
+		{"consensus/paxos/spread.go", "maxOpenBytes", "2048"},
+		{"consensus/paxos/transfer.go", "maxWindowBytes", "4096"},
+		{"consensus/paxos/holes.go", "fillWindowBytes, fillRunBytes", "1024, 2048 //"},
+		{"consensus/paxos/feed.go", "basePieceBytes", "64"},
+		{"consensus/sequencer/sequencer.go", "fullBlockBytes", "64"},
+		{"consensus/sequencer/sequencer.go", "fullBlockSlots", "4"},
 		{"storage/store/append.go", "maxSegmentBlocks", "8"},
 		{"storage/store/append.go", "maxBlockSpans", "2"},
 	} {

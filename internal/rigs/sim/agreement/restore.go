@@ -10,14 +10,14 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -31,7 +31,7 @@ func (w *world) planBackup() {
 	}
 	w.After(time.Duration(rng.Int64N(int64(w.shape.faultsFor*5/4))), func() {
 		c := pick(rng, w.cores...)
-		if p := c.process; p != nil && p.standing.sure && !c.disk.bad && len(p.log.Holes()) == 0 {
+		if p := c.process; p != nil && p.standing.recovered && !c.disk.bad && len(p.log.Holes()) == 0 {
 			w.tracef("core %d is backed up", c.id)
 			w.backup = c.disk.fs.Snapshot(dataDir)
 		}
@@ -48,11 +48,11 @@ func (p *process) greet(other *process) {
 	}
 }
 
-// noteCharter has the process tell that its history counts, or what has ended it.
-func (p *process) noteCharter(charter record.Charter) {
-	told := charter.Successor
-	if charter.Stage == record.Founded && !charter.Ended {
-		told = record.History{Manifest: charter.Manifest, Epoch: charter.Epoch}
+// noteBootstrap has the process tell that its history counts, or what has ended it.
+func (p *process) noteBootstrap(bootstrap record.Bootstrap) {
+	told := bootstrap.Successor
+	if bootstrap.Stage == record.Founded && !bootstrap.Ended {
+		told = record.History{Manifest: bootstrap.Manifest, Epoch: bootstrap.Epoch}
 	}
 	if told.ID().After(p.history.ID()) {
 		p.history = told
@@ -141,7 +141,7 @@ func (w *world) drawUntil() restore.Until {
 // seatRestored makes the machines of the backup's list. A majority of them is restored, and the others may be empty.
 func (w *world) seatRestored(old *world) {
 	list := w.listIn(old.backup)
-	w.lists = []facts.Cores{list}
+	w.lists = []metadata.Cores{list}
 	for _, i := range w.rng.Perm(len(old.machines)) {
 		was := old.machines[i]
 		c := newMachine(w, was.id, was.ticket) // An empty core may dial one that an earlier list has.
@@ -162,7 +162,7 @@ func (w *world) seatRestored(old *world) {
 }
 
 // listIn returns the cores that a restore of a backup begins with.
-func (w *world) listIn(backup faultfs.Snapshot) facts.Cores {
+func (w *world) listIn(backup faultfs.Snapshot) metadata.Cores {
 	d := newDisk(&core{w: w})
 	d.restoreFrom(backup)
 	log, state := d.open()
@@ -170,7 +170,7 @@ func (w *world) listIn(backup faultfs.Snapshot) facts.Cores {
 	if err := errors.Join(err, log.Close()); err != nil {
 		w.fail(NoFailure, "a restored log cannot be replayed: %v", err)
 	}
-	return seq.Docket().State.Cores.InForce(w.founders())
+	return seq.MetaTable().State.Cores.InForce(w.founders())
 }
 
 // signFrom has the operator found the restore from some time on. Before that, nothing may be founded.
@@ -187,8 +187,8 @@ func (w *world) signFrom(at time.Duration) {
 func (w *world) awaitCommit(failure string) {
 	start := w.Now()
 	committed := func(c *client) bool { return c.lastAckedWasSentAt > start }
-	sure := func(c *core) bool { return c.gone || (c.process != nil && c.process.standing.sure) }
-	for !all(w.clients, committed) || !all(w.cores, sure) || len(w.check.blocks) == 0 || w.check.blocks[len(w.check.blocks)-1].Count == 0 {
+	recovered := func(c *core) bool { return c.gone || (c.process != nil && c.process.standing.recovered) }
+	for !all(w.clients, committed) || !all(w.cores, recovered) || len(w.check.blocks) == 0 || w.check.blocks[len(w.check.blocks)-1].Count == 0 {
 		if w.Now()-start > settleLimit {
 			w.fail(Progress, "%s\n%s", failure, w.describe())
 		}
@@ -283,7 +283,7 @@ func (w *world) bringBackOldSide(next *world, stopped []*core) {
 	}
 	goesOn := func(c *core) bool {
 		p := c.process
-		if p == nil || p.log.Charter().Ended || p.log.Epoch().Number == 0 {
+		if p == nil || p.log.Bootstrap().Ended || p.log.Epoch().Number == 0 {
 			return false
 		}
 		return slices.ContainsFunc(next.cores, func(n *core) bool { return !n.gone && p.node.Cores().Holds(n.id, n.ticket) })
@@ -296,7 +296,7 @@ func (w *world) bringBackOldSide(next *world, stopped []*core) {
 		next.RunUntil(next.Now() + time.Millisecond)
 	}
 	for _, c := range returned {
-		if p := c.process; p != nil && p.log.Charter().Ended {
+		if p := c.process; p != nil && p.log.Bootstrap().Ended {
 			w.result.Ended++
 			c.disk.cutPower()
 			if c.start(); !c.process.node.Ended() {

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/storage/snapshot"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/server/retention"
+	"tidewater.example/tidewater/internal/server/snapshot"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/trim"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -29,7 +29,7 @@ const (
 	Uneven Retentions = "uneven"
 )
 
-var retentions = []facts.Retention{
+var retentions = []metadata.Retention{
 	{Bytes: 1}, {Bytes: 2 << 10}, {Age: time.Second}, {Bytes: 1, Age: time.Hour}, {Bytes: 32 << 10},
 	{Age: 8 * time.Second}, {Bytes: 8 << 10, Age: 3 * time.Second}, {Age: time.Hour}, {},
 }
@@ -46,9 +46,9 @@ func (o Options) retentions() Retentions {
 }
 
 // retentionOf gives all cores the same in one run of two. A second history keeps all, to be compared with the first.
-func (w *world) retentionOf(id record.Core) facts.Retention {
+func (w *world) retentionOf(id record.Core) metadata.Retention {
 	if w.options.retentions() == None || w.check.rolledBack {
-		return facts.Retention{}
+		return metadata.Retention{}
 	}
 	choice := w.options.Seed/2 + w.options.Seed%2*uint64(id)
 	return retentions[choice%uint64(len(retentions))]
@@ -90,12 +90,12 @@ func (c *core) trimAlone(before uint64) {
 
 // askTrim is an operator's call. Half of them go straight to agreement, which must hold by itself.
 func (p *process) askTrim(before uint64) {
-	motion := facts.Trim{Before: before}
+	metaChange := metadata.Trim{Before: before}
 	if p.w.chance(0.5) {
-		p.decide(motion)
+		p.decide(metaChange)
 		return
 	}
-	p.call(motion, func(ctx context.Context) error {
+	p.call(metaChange, func(ctx context.Context) error {
 		_, err := p.steward.Keeper.Trim(ctx, before, false)
 		return err
 	})
@@ -115,7 +115,7 @@ func (p *process) evenOut() {
 		return
 	}
 	w.lines.givenUpBefore = max(w.lines.givenUpBefore, latest)
-	p.decide(facts.Trim{Before: latest, PastSnapshot: true})
+	p.decide(metadata.Trim{Before: latest, PastSnapshot: true})
 }
 
 // leavesWithLastCopy reports whether a core is to leave, and has a command that nobody gave up and no other running member has.
@@ -141,9 +141,9 @@ func (p *process) keeps(index uint64) bool {
 
 // retained reports whether the log has followed the trim point, and no step is due.
 func (p *process) retained() bool {
-	plan, err := trim.Take(p.node).Plan(p.log, p.stored().State, snapshot.Floor(p.w.obtainable))
+	plan, err := retention.Take(p.node).Plan(p.log, p.stored().State, snapshot.Floor(p.w.obtainable))
 	oldest, findErr := p.log.OldestAfterTrim(p.stored().State.DeletedBefore())
-	return err == nil && plan.Motion == nil && (findErr != nil || oldest.FirstIndex == p.log.Oldest().FirstIndex)
+	return err == nil && plan.MetaChange == nil && (findErr != nil || oldest.FirstIndex == p.log.Oldest().FirstIndex)
 }
 
 // checkRebases is for records that are about to be written. A log must outlive a checkpoint if it has commands
@@ -178,15 +178,15 @@ func (p *process) checkOldest() {
 	}
 }
 
-// checkExpiry takes facts, and later ones. What the retention has taken between them, each
+// checkExpiry takes metadata, and later ones. What the retention has taken between them, each
 // core that was a member throughout must have been set to give up, at some time.
-func (w *world) checkExpiry(was, is facts.State) {
+func (w *world) checkExpiry(was, is metadata.State) {
 	if is.ExpiredBefore <= max(was.ExpiredBefore, 1) || w.check.rolledBack {
 		return
 	}
 	w.result.Expiries++
 	age := w.check.ageOf(is.ExpiredBefore - 1)
-	passes := func(r facts.Retention) bool { return r.Bytes > 0 || (r.Age > 0 && age > r.Age) }
+	passes := func(r metadata.Retention) bool { return r.Bytes > 0 || (r.Age > 0 && age > r.Age) }
 	before, after := was.Cores.InForce(w.founders()), is.Cores.InForce(w.founders())
 	for _, c := range w.machines {
 		member := c.memberOf(&before) && c.memberOf(&after)

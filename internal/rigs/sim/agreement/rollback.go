@@ -9,9 +9,9 @@ import (
 	"sort"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/client/subscribe"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -34,7 +34,7 @@ func (w *world) copyAll() {
 			if !w.faulty || w.asked || len(w.formers) != replaced {
 				return
 			}
-			if p := c.process; p != nil && p.standing.sure && !c.disk.bad {
+			if p := c.process; p != nil && p.standing.recovered && !c.disk.bad {
 				good++
 			}
 			if cold {
@@ -172,7 +172,7 @@ type vote struct {
 // noteVote keeps those that may have decided a slot. Once that is in a block, a recovery may copy a vote that was never cast.
 // So may the recovery after a blackout, and a former machine may cut the block only after that.
 func (d *disk) noteVote(a record.Accept) {
-	if p := d.core.process; p != nil && !p.standing.sure && p.node.AfterBlackout() {
+	if p := d.core.process; p != nil && !p.standing.recovered && p.node.AfterBlackout() {
 		return
 	}
 	if d.votes == nil {

@@ -16,14 +16,14 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/rigs/sim"
 	"tidewater.example/tidewater/internal/storage/restore"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/stream/pack"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 const (
@@ -42,8 +42,8 @@ type Options struct {
 	Retentions     Retentions
 	// Gaps has cores vote past gaps. Otherwise the seed picks whether they do.
 	Gaps bool
-	// Packed has each batch packed at a level of its own.
-	Packed bool
+	// Compressed has each batch compressed at a level of its own.
+	Compressed bool
 	// DeclareLost ends each run with a blackout in which disks are declared lost, and get their spares only afterwards.
 	DeclareLost bool
 	// Trace, if set, is told of each fault and each change in a core's standing.
@@ -102,7 +102,7 @@ type Result struct {
 	Commits, FaultyCommits int
 	Ballots, Recoveries    int
 	BadDisks, Rebases      int
-	Motions, Snapshots     int
+	MetaChanges, Snapshots int
 	Forgotten, Reads       int
 	// Reopened counts the processes that took over a session with commands, and Searches the misses of a cache.
 	Reopened, Searches int
@@ -126,7 +126,7 @@ type Result struct {
 
 // world is one run.
 type world struct {
-	packer pack.Packer
+	compressor compress.Compressor
 	sim.Kernel
 	options Options
 	rng     *rand.Rand

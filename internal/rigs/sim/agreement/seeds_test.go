@@ -78,7 +78,7 @@ func summarize(results []agreement.Result) string {
 		sum.Recoveries += r.Recoveries
 		sum.BadDisks += r.BadDisks
 		sum.Rebases += r.Rebases
-		sum.Motions += r.Motions
+		sum.MetaChanges += r.MetaChanges
 		sum.Snapshots += r.Snapshots
 		sum.Forgotten += r.Forgotten
 		sum.Reads += r.Reads

@@ -7,7 +7,7 @@ package agreement
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 )
 
 // crash ends an application's process. Only its name and its id are left, and it sends all once more, some time later.

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -73,7 +73,7 @@ func (p *process) dialed(place record.Core) *core {
 // showSpare has a spare call one core after another, until it votes.
 func (p *process) showSpare() {
 	w := p.w
-	if p.spare.Since == 0 || !p.alive() || p.standing.sure {
+	if p.spare.Since == 0 || !p.alive() || p.standing.recovered {
 		return
 	}
 	called := pick(w.rng, w.cores...).process

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 )
 
 // stage plays a scene on five cores, which must then settle with sound logs.

@@ -5,8 +5,8 @@ package agreement
 // a client that does not exist, whose outcome shows every time that a core applies it.
 
 import (
-	"tidewater.example/tidewater/internal/agreement/record"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
 

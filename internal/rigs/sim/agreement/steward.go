@@ -17,14 +17,14 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/sim"
+	"tidewater.example/tidewater/internal/server/snapshot"
 	"tidewater.example/tidewater/internal/server/steward"
-	"tidewater.example/tidewater/internal/storage/snapshot"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs/faultfs"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -45,7 +45,7 @@ type stewarding struct {
 	calls int
 	// publishing has the latters' snapshots, without their lines' names.
 	publishing []stream.Snapshot
-	// checked is the count of the last docket that the checks were given.
+	// checked is the count of the last metadata table that the checks were given.
 	checked uint64
 }
 
@@ -76,7 +76,7 @@ func (p *process) startSteward(seq *sequencer.Sequencer) {
 	p.inventory = p.steward.Keeper.Inventory()
 	p.tasks.Go(func() { p.steward.Run(context.Background()) })
 	if w.lines != nil {
-		w.lines.docket(p.id, seq.Docket())
+		w.lines.metaTable(p.id, seq.MetaTable())
 	}
 	if w.lines != nil || w.check.rolledBack {
 		p.steward.Keeper.CheckFiles()
@@ -121,7 +121,7 @@ func (w *world) lingerFor() time.Duration {
 
 // away has fewer causes than the server's, since no promise may rest on the others.
 func (p *process) away() string {
-	if v := p.node.View(); !v.Me().Sure || !p.node.Seated() || v.Learners.Has(p.id) {
+	if v := p.node.View(); !v.Me().Recovered || !p.node.Seated() || v.Learners.Has(p.id) {
 		return "the core does not vote"
 	}
 	return ""
@@ -145,10 +145,10 @@ func (c *core) configured() (addresses []string) {
 	return addresses
 }
 
-func (p *process) seats() facts.Cores { return steward.SeatsOf(p.node, p.steward.Founders).Cores }
+func (p *process) seats() metadata.Cores { return steward.SeatsOf(p.node, p.steward.Founders).Cores }
 
 // peers is seats, for a keeper that is about to ask a majority of them.
-func (p *process) peers() facts.Cores {
+func (p *process) peers() metadata.Cores {
 	list := p.seats()
 	for _, s := range p.publishing {
 		p.w.lines.noteMajority(s, len(p.w.membersOf(&list))/2+1)
@@ -193,28 +193,28 @@ func (p *process) call(what any, serve func(context.Context) error) {
 	})
 }
 
-// decide proposes a motion as it is, without the checks that the server makes first.
-func (p *process) decide(m facts.Motion) {
+// decide proposes a metadata change as it is, without the checks that the server makes first.
+func (p *process) decide(m metadata.Change) {
 	p.call(m, func(ctx context.Context) error { return p.steward.Decide(ctx, m) })
 }
 
-// decideLate holds up the retention's motions while the faults last, so that snapshots overtake their plans.
-func (p *process) decideLate(ctx context.Context, m facts.Motion) error {
-	if _, expires := m.(facts.Expire); expires && p.w.faulty {
-		_ = p.tasks.Sleep(ctx, p.w.upTo(stream.Promise)) // Decide meets its error.
+// decideLate holds up the retention's metadata changes while the faults last, so that snapshots overtake their plans.
+func (p *process) decideLate(ctx context.Context, m metadata.Change) error {
+	if _, expires := m.(metadata.Expire); expires && p.w.faulty {
+		_ = p.tasks.Sleep(ctx, p.w.upTo(stream.DeliveryDeadline)) // Decide meets its error.
 	}
 	return p.steward.Decide(ctx, m)
 }
 
-// checkFacts follows a poll.
-func (p *process) checkFacts() {
-	w, docket := p.w, p.seq.Docket()
-	w.check.deletedBefore = max(w.check.deletedBefore, docket.State.DeletedBefore())
-	w.reseated(docket.State.Cores)
-	if docket.Count != p.checked && w.lines != nil {
-		w.lines.docket(p.id, docket)
+// checkMetadata follows a poll.
+func (p *process) checkMetadata() {
+	w, metaTable := p.w, p.seq.MetaTable()
+	w.check.deletedBefore = max(w.check.deletedBefore, metaTable.State.DeletedBefore())
+	w.reseated(metaTable.State.Cores)
+	if metaTable.Count != p.checked && w.lines != nil {
+		w.lines.metaTable(p.id, metaTable)
 	}
-	p.checked = docket.Count
+	p.checked = metaTable.Count
 }
 
 // errorCheck requires that a fault explains each error that a chore logs.

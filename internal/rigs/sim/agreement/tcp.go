@@ -3,7 +3,7 @@ package agreement
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 )
 
 const (

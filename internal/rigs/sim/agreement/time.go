@@ -5,8 +5,8 @@ package agreement
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -58,7 +58,7 @@ func (k *checker) blockTime(previous stream.Header, b stream.Block) {
 	if b.Time < previous.Time || b.Time == 0 && b.Count > 0 {
 		w.fail(AgreedTime, "block %+v follows %+v", b.Header, previous)
 	}
-	if !all(w.lists, func(list facts.Cores) bool { return w.walls.outvoted(len(w.membersOf(&list))) }) {
+	if !all(w.lists, func(list metadata.Cores) bool { return w.walls.outvoted(len(w.membersOf(&list))) }) {
 		return
 	}
 	if now := startTime.Add(w.Now()); b.Time > now.Add(paxos.MaxClockLead) {

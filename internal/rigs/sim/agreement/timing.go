@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/rigs/forced"
 )
 

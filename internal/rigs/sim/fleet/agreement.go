@@ -64,7 +64,7 @@ func (f *fleet) chargeAgreement(interval time.Duration, commands, bytes int) {
 		if l.nanosPerByte == 0 {
 			return 0
 		}
-		return float64(f.packed(bytes)) * min(copies, agreementShare*float64(interval)/l.nanosPerByte/max(meanBytes, 1))
+		return float64(f.compressed(bytes)) * min(copies, agreementShare*float64(interval)/l.nanosPerByte/max(meanBytes, 1))
 	}
 	carry := func(l *line, copies float64) { l.book(now, int(load(l, copies))) }
 	for _, c := range f.cores {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/sim/fleet"
 )
 

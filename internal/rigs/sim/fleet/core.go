@@ -1,21 +1,21 @@
 package fleet
 
 // How the decided blocks reach each core. One that is on time gets them as fast as the queues on
-// the way allow. One that lags is late, as in tune/agree: it feeds no live stream, is sent no
+// the way allow. One that lags is late, as in consensus/agree: it feeds no live stream, is sent no
 // batches, and reads blocks from another core within a window that aims at a short queue.
 
 import (
 	"time"
 
+	"tidewater.example/tidewater/internal/base/flow"
 	"tidewater.example/tidewater/internal/stream"
-	"tidewater.example/tidewater/internal/tune/flow"
 )
 
-// The figures of tune/agree, and of the lab.
+// The figures of consensus/agree, and of the lab.
 const (
 	// A core is late from a lag of lateAfter, two round trips, and its queue up to toleratedQueue.
-	lateAfter, toleratedQueue = stream.Promise / 16, stream.Promise / 8
-	cursorQueue               = stream.Promise / 160
+	lateAfter, toleratedQueue = stream.DeliveryDeadline / 16, stream.DeliveryDeadline / 8
+	cursorQueue               = stream.DeliveryDeadline / 160
 	firstWindowBytes          = 256 << 10
 	// replayRate is the bytes a second at which a core applies a backlog.
 	replayRate = 150e6
@@ -152,8 +152,8 @@ func (n *node) publish(block *decided) {
 		f.coreLag = max(f.coreLag, f.Now()-block.at)
 	}
 	n.input(n.life, func() {
-		n.life.SetLive(n.clock(), !n.late() && f.Now()-block.at < stream.Promise/2)
-		n.chargePacking(block, packCostPerKiB)
+		n.life.SetLive(n.clock(), !n.late() && f.Now()-block.at < stream.DeliveryDeadline/2)
+		n.chargeCompression(block, compressCostPerKiB)
 		n.life.Publish(n.clock(), n.life.hold(block.pieces))
 		n.archive(block.Number)
 	})

@@ -41,7 +41,7 @@ func Feasible(s *scenario.Scenario, options Options) error {
 		}
 		room, way = min(room, least), max(way, c.longestWay(step.firing != nil))
 	}
-	if wait := way + longestQueue(s, options, room/spare*c.stream); float64(wait)*spare > float64(stream.Promise) {
+	if wait := way + longestQueue(s, options, room/spare*c.stream); float64(wait)*spare > float64(stream.DeliveryDeadline) {
 		return fmt.Errorf("a block may need %v, of which %v is distance and recovery", wait.Round(time.Millisecond), way.Round(time.Millisecond))
 	}
 	return nil
@@ -128,7 +128,7 @@ func longestQueue(s *scenario.Scenario, options Options, rate float64) (longest 
 	for t := -s.Warmup; t < s.Duration; t += interval {
 		queue = max(queue-interval, 0)
 		sizes, interval, bytes = offers.next(t, sizes[:0])
-		queue += time.Duration(float64(bytes) * s.Load.PackedShareAt(t) / rate * float64(time.Second))
+		queue += time.Duration(float64(bytes) * s.Load.CompressedShareAt(t) / rate * float64(time.Second))
 		longest = max(longest, queue)
 	}
 	return longest

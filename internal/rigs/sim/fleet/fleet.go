@@ -10,7 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/forced"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/rigs/sim"
@@ -277,7 +277,7 @@ func (f *fleet) conform() {
 	const tuneGrace = 5 * time.Second
 	if f.world.Tuned() || f.options.Forced.Mode != forced.SelfTuned {
 		if f.Now() > f.forgivenUntil {
-			f.forgivenFrom = f.Now() - stream.Promise
+			f.forgivenFrom = f.Now() - stream.DeliveryDeadline
 		}
 		f.forgivenUntil = f.stop + drainTime
 	} else {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 

@@ -37,7 +37,7 @@ func StaysLate(s *scenario.Scenario, options Options) (bool, error) {
 // anyLate reports that some receiver lacks an owed block that is past the promise.
 func (f *fleet) anyLate() bool {
 	for _, n := range f.nodes[len(f.cores):] {
-		if next := n.nextBlock(); next != nil && !n.excused && f.Now()-max(next.at, n.graceUntil) > stream.Promise {
+		if next := n.nextBlock(); next != nil && !n.excused && f.Now()-max(next.at, n.graceUntil) > stream.DeliveryDeadline {
 			return true
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/lab/cubic"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )

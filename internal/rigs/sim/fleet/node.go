@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/forced"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
@@ -363,7 +363,7 @@ func (n *node) read() {
 			f.violate("%s got block %d, from index %d, in place of index %d", n.Name, block.Number, block.FirstIndex, n.index)
 		}
 		n.number, n.index = block.Number, block.FirstIndex+block.Count
-		n.chargePacking(&f.blocks[block.Number-1], unpackCostPerKiB)
+		n.chargeCompression(&f.blocks[block.Number-1], decompressCostPerKiB)
 		f.delivered(n, &f.blocks[block.Number-1])
 		if n.slow && n.readRate > 0 {
 			busy := time.Duration(float64(block.Count) / n.readRate * float64(time.Second))
@@ -388,7 +388,7 @@ func (n *node) conformExcuse() {
 		}
 	}
 	if was && !n.excused && f.Now() > f.booted {
-		backlog := f.scenario.Load.PackedBacklog(f.Now()-f.start, float64(f.nextIndex-n.index)*f.scenario.Load.MeanBytes())
+		backlog := f.scenario.Load.CompressedBacklog(f.Now()-f.start, float64(f.nextIndex-n.index)*f.scenario.Load.MeanBytes())
 		n.catchingUp, n.returnedAt = true, f.Now()
 		free := max(f.world.NarrowestMbit(n.Member)*1e6/8-rate, backlog/drainTime.Seconds(), 1)
 		n.graceUntil = f.Now() + 5*time.Second + time.Duration(3*backlog/free*float64(time.Second))
@@ -396,4 +396,4 @@ func (n *node) conformExcuse() {
 }
 
 // liveWithin is how soon after its commit a block counts as the live stream.
-const liveWithin = stream.Promise / 8
+const liveWithin = stream.DeliveryDeadline / 8

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -47,7 +47,7 @@ type decided struct {
 	Number, FirstIndex, Count uint64
 	Size                      int
 	pieces                    gossip.Block
-	// saved is what packing has taken off its Size.
+	// saved is what compression has taken off its Size.
 	saved int
 	// at is when the first core learns of it.
 	at time.Duration
@@ -92,7 +92,7 @@ func (f *fleet) dealt(block decided) decided {
 	block.Size = 0
 	for part := range layout.Parts {
 		from, to := f.plan.Grain.PartRange(body, part)
-		bytes := f.packed(to - from)
+		bytes := f.compressed(to - from)
 		block.pieces = append(block.pieces, gossip.Piece{
 			Number: block.Number, FirstIndex: block.FirstIndex, Count: block.Count,
 			Part: part, Parts: layout.Parts, Skips: layout.Skips(part), Size: bytes + signatureBytes,
@@ -122,7 +122,7 @@ func (n *node) locate(index uint64) uint64 {
 }
 
 func (f *fleet) tick() {
-	f.at(f.Now()+stream.Promise/2, f.tick)
+	f.at(f.Now()+stream.DeliveryDeadline/2, f.tick)
 	for _, c := range f.cores {
 		if c.onTime() {
 			tick := gossip.Tick{Stamp: uint64(f.Now()), Number: c.published, NextIndex: 1}

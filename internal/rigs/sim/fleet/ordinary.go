@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"tidewater.example/tidewater/internal/operator/health"
+	"tidewater.example/tidewater/internal/node/health"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 

@@ -179,7 +179,7 @@ func (o Overload) Run(options Options) (*Recovery, error) {
 			r.Recovered, r.Took, last = f.mostLag() < liveWithin, f.Now()-ended, f.reading()
 		}
 		f.runUntil(f.Now() + sampleEvery)
-		r.Recovered = r.Recovered && f.mostLag() <= stream.Promise
+		r.Recovered = r.Recovered && f.mostLag() <= stream.DeliveryDeadline
 	}
 	calmBytes, calmWork := began.since(calm)
 	bytes, work := last.since(began)

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/paxos"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/rigs/forced"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
@@ -61,7 +61,7 @@ func (f *fleet) replan() {
 func (f *fleet) leadersView() *paxos.View {
 	self := record.Core(min(int(f.leader.ID), record.MaxCores-1))
 	v := &paxos.View{Now: f.Now(), Self: self, Fleet: paxos.Fleet(f.leader.life.Fleet())}
-	v.Fleet.Uplink = int(min(float64(v.Fleet.Uplink)/f.packedShare(), math.MaxInt/2))
+	v.Fleet.Uplink = int(min(float64(v.Fleet.Uplink)/f.compressedShare(), math.MaxInt/2))
 	for i, core := range f.cores[:min(len(f.cores), record.MaxCores)] {
 		c := record.Core(i)
 		if v.All |= paxos.Only(c); !core.live {
@@ -69,8 +69,8 @@ func (f *fleet) leadersView() *paxos.View {
 		}
 		p := &v.Peers[c]
 		p.HeardAt, p.DirectAt, v.Reachable = v.Now, v.Now, v.Reachable|paxos.Only(c)&^paxos.Only(self)
-		p.Run, p.Sure, p.Leading, p.Ballot = record.Run(c+1), true, c == self, record.Ballot{Round: 1, Core: self, Run: record.Run(self + 1)}
-		p.Opinion = paxos.Opinion{Fit: true, Heir: self}
+		p.Run, p.Recovered, p.Leading, p.Ballot = record.Run(c+1), true, c == self, record.Ballot{Round: 1, Core: self, Run: record.Run(self + 1)}
+		p.Opinion = paxos.Opinion{Fit: true, Successor: self}
 		for other := range min(len(f.cores), record.MaxCores) {
 			p.Opinion.RoundTrip[other] = 2 * f.delay(core, f.cores[other])
 		}

@@ -7,7 +7,7 @@ import (
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/lab/depth"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
@@ -178,7 +178,7 @@ func (f *fleet) delivered(n *node, block *decided) {
 // judge counts an owed block if it is late by now.
 func (f *fleet) judge(n *node, block *decided) {
 	wait := f.Now() - block.at
-	if wait <= stream.Promise || block.at < max(n.graceUntil, f.start) {
+	if wait <= stream.DeliveryDeadline || block.at < max(n.graceUntil, f.start) {
 		return
 	}
 	f.latePairs += block.Count
@@ -243,7 +243,7 @@ func (f *fleet) sample() {
 func (f *fleet) trace(trees shape) {
 	var sum gossip.Counters
 	links, laggards, behind := 0, 0, uint64(0)
-	perPromise := uint64(f.scenario.Load.RateAt(f.Now()-f.start) * stream.Promise.Seconds())
+	perPromise := uint64(f.scenario.Load.RateAt(f.Now()-f.start) * stream.DeliveryDeadline.Seconds())
 	for _, n := range f.nodes[len(f.cores):] {
 		sum.Switches, sum.PullsSent = sum.Switches+n.seen.Switches, sum.PullsSent+n.seen.PullsSent
 		if n.life != nil && n.vice == "" {

@@ -3,7 +3,7 @@ package fleet
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/sequencer"
+	"tidewater.example/tidewater/internal/consensus/sequencer"
 )
 
 // shortestRound keeps a policy that asks for no wait from stopping the clock.
@@ -105,7 +105,7 @@ func (f *fleet) decide(count int) {
 	f.pending = f.pending[count:]
 	f.blocks, f.nextIndex = append(f.blocks, f.dealt(block)), f.nextIndex+block.Count
 	if f.timing() {
-		f.streamBytes += uint64(f.packed(block.Size))
+		f.streamBytes += uint64(f.compressed(block.Size))
 		f.timedBlocks++
 	}
 }

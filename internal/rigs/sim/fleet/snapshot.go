@@ -6,7 +6,7 @@ package fleet
 import (
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 

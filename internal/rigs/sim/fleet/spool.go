@@ -4,9 +4,9 @@ import (
 	"sort"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
-	"tidewater.example/tidewater/internal/dissemination/relay/spool"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
+	"tidewater.example/tidewater/internal/server/relay/spool"
 )
 
 // spoolReadTime is how long a receiver takes to read from its spool.

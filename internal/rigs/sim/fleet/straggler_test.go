@@ -68,7 +68,7 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 				}
 				for _, n := range receivers {
 					wait := max(time.Duration(n.waits.Max())*time.Microsecond, f.Now()-f.blocks[n.number-1].at)
-					if n != slow && wait > stream.Promise {
+					if n != slow && wait > stream.DeliveryDeadline {
 						t.Errorf("%s waited %v", n.Name, wait)
 					}
 				}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 )
 
 // Vice is a way of being a bad neighbor.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/tidewater/internal/dissemination/gossip"
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -185,7 +185,7 @@ func (f *fleet) uplinkCause(l *line, senders ...scenario.ID) Cause {
 			copies += float64(len(neighbor.TakesLanes)) / stream.Lanes
 		}
 	}
-	rate := f.arrivals.streamRate(f.scenario.Load.RateAt(f.Now()-f.start)) * f.packedShare()
+	rate := f.arrivals.streamRate(f.scenario.Load.RateAt(f.Now()-f.start)) * f.compressedShare()
 	if copies*rate*l.nanosPerByte > float64(time.Second) {
 		return FullUplink
 	}

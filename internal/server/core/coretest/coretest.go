@@ -7,15 +7,15 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/agreement/record"
+	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
-	"tidewater.example/tidewater/internal/server/node"
 	"tidewater.example/tidewater/internal/storage/store"
-	"tidewater.example/tidewater/internal/storage/vfs"
 )
 
 // Cluster is a running core, and the authority of its credentials.
@@ -62,12 +62,12 @@ func Found(authority *identitytest.Cluster, cores ...*core.Core) error {
 	for _, c := range cores {
 		offers = append(offers, c.Offer())
 	}
-	charter, err := authority.Charter(offers...)
+	bootstrap, err := authority.Bootstrap(offers...)
 	if err != nil {
 		return err
 	}
 	for _, c := range cores {
-		err = errors.Join(err, c.Pledge(charter))
+		err = errors.Join(err, c.Pledge(bootstrap))
 	}
 	return err
 }

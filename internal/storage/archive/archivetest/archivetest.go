@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/agreement/facts"
-	"tidewater.example/tidewater/internal/agreement/record"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
@@ -28,24 +28,24 @@ var Start = time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
 // Log is an archive.Log. It is safe for concurrent use.
 type Log struct {
 	mu          sync.Mutex
-	charter     record.Charter
+	bootstrap   record.Bootstrap
 	blocks      []stream.Block // by number; the first is the zero one
 	branch      uint64
 	format      stream.Format
 	first       uint64
 	damaged     map[uint64]bool
 	checkpoints map[uint64][]byte
-	state       facts.State
+	state       metadata.State
 	contents    map[stream.Snapshot][]byte
 }
 
 // NewLog returns the empty log of a new cluster.
 func NewLog() *Log {
-	charter := record.Charter{
+	bootstrap := record.Bootstrap{
 		Stage: record.Founded, Epoch: stream.Epoch{Number: 100, FirstIndex: 1}, Manifest: record.Manifest{Rank: 1},
 	}
 	return &Log{
-		charter: charter, blocks: make([]stream.Block, 1), first: 1, damaged: map[uint64]bool{},
+		bootstrap: bootstrap, blocks: make([]stream.Block, 1), first: 1, damaged: map[uint64]bool{},
 		checkpoints: map[uint64][]byte{}, contents: map[stream.Snapshot][]byte{},
 	}
 }
@@ -93,7 +93,7 @@ func (l *Log) Grow(blocks int, word string) {
 func (l *Log) MakeCheckpoint() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	table := codec.AppendBytes([]byte{0, 5}, facts.Docket{State: l.state}.Encode())
+	table := codec.AppendBytes([]byte{0, 5}, metadata.Table{State: l.state}.Encode())
 	l.checkpoints[uint64(len(l.blocks)-1)] = table
 }
 
@@ -104,9 +104,9 @@ func (l *Log) Publish(application string, content []byte) stream.Snapshot {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	lines := map[string]facts.Line{}
+	lines := map[string]metadata.Line{}
 	maps.Copy(lines, l.state.Lines)
-	lines[application] = facts.Line{{Snapshot: s}}
+	lines[application] = metadata.Line{{Snapshot: s}}
 	l.state.Lines, l.contents[s] = lines, content
 	return s
 }
@@ -139,8 +139,8 @@ func (l *Log) RollBack(last uint64) *Log {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := NewLog()
-	old.charter, old.blocks, old.first = l.charter, slices.Clone(l.blocks[:last+1]), l.first
-	old.branch, old.checkpoints = max(l.branch, l.charter.Epoch.Number)+100, maps.Clone(l.checkpoints)
+	old.bootstrap, old.blocks, old.first = l.bootstrap, slices.Clone(l.blocks[:last+1]), l.first
+	old.branch, old.checkpoints = max(l.branch, l.bootstrap.Epoch.Number)+100, maps.Clone(l.checkpoints)
 	maps.DeleteFunc(old.checkpoints, func(block uint64, _ []byte) bool { return block > last })
 	return old
 }
@@ -148,11 +148,11 @@ func (l *Log) RollBack(last uint64) *Log {
 // Restore returns the log of a cluster that was restored up to a block.
 func (l *Log) Restore(last uint64) *Log {
 	restored := l.RollBack(last)
-	restored.charter.Epoch = restored.charter.Epoch.Restored(restored.Last().NextIndex())
-	restored.charter.Epoch.Number, restored.branch = restored.branch, 0
-	restored.charter.Manifest.Rank++
-	restored.charter.Opener = restored.after(last)
-	restored.charter.Opener.Branch = restored.Last().Branch
+	restored.bootstrap.Epoch = restored.bootstrap.Epoch.Restored(restored.Last().NextIndex())
+	restored.bootstrap.Epoch.Number, restored.branch = restored.branch, 0
+	restored.bootstrap.Manifest.Rank++
+	restored.bootstrap.Opener = restored.after(last)
+	restored.bootstrap.Opener.Branch = restored.Last().Branch
 	return restored
 }
 
@@ -170,8 +170,8 @@ func (l *Log) Source(core *identity.Credentials) archive.LogSource {
 	return source
 }
 
-// Charter implements archive.Log.
-func (l *Log) Charter() record.Charter { return l.charter }
+// Bootstrap implements archive.Log.
+func (l *Log) Bootstrap() record.Bootstrap { return l.bootstrap }
 
 // First implements archive.Log.
 func (l *Log) First() stream.Header {

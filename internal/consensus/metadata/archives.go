@@ -1,0 +1,169 @@
+package metadata
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+// Archive is one that an operator has registered. No trim takes what it lacks.
+type Archive struct {
+	ID       string `json:"id"`
+	Location string `json:"location"`
+	// Since is the block that registered it.
+	Since uint64 `json:"since"`
+	// It has the commands before NextIndex, and the blocks up to Time. Both are 0 until it first reports.
+	NextIndex uint64      `json:"nextIndex,omitempty"`
+	Time      stream.Time `json:"time,omitempty"`
+	Problem   string      `json:"problem,omitempty"`
+	// ReadsFormat is the latest that its writer reads.
+	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
+	// Look is for format 6.
+	Look Look `json:"look,omitzero"`
+}
+
+// Archives has the registered archives by name. From format 7 on there is at most one.
+type Archives map[string]Archive
+
+// Names returns their names, in order.
+func (a Archives) Names() []string { return slices.Sorted(maps.Keys(a)) }
+
+func (a Archives) nameOf(id string) (name string, found bool) {
+	for name, archive := range a { // No two have one id.
+		if archive.ID == id {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// Floor returns the first index that an archive needs, and its name. That is the last which it has,
+// since a trim before the next would also take the empty blocks between the two.
+func (a Archives) Floor() (floor uint64, holder string) {
+	floor = math.MaxUint64
+	for _, name := range a.Names() {
+		if last := lastBefore(a[name].NextIndex); last < floor {
+			floor, holder = last, name
+		}
+	}
+	return floor, holder
+}
+
+func lastBefore(nextIndex uint64) uint64 { return max(nextIndex, 1) - 1 }
+
+// RefuseAnother is the verdict on a registration beside these, of which there must be one.
+func (a Archives) RefuseAnother() Verdict {
+	name := a.Names()[0]
+	return refuse(tooManyArchives, "the archive %s is registered, at %s, and a cluster registers only one. Leave out --register "+
+		"to write a further copy, or give --register %[1]s --replace to take its place", name, a[name].Location)
+}
+
+// CheckOnlyOne refuses format 7 to a cluster with several archives.
+func CheckOnlyOne(names []string) Verdict {
+	if len(names) < 2 {
+		return Verdict{}
+	}
+	return refuse(tooManyArchives, "format 7 has one registered archive, and there are %s; run 'tidewater archives release' "+
+		"for all but one, and run their writers without --register", strings.Join(names, ", "))
+}
+
+// RegisterArchive registers an archive, or notes that it has moved.
+type RegisterArchive struct {
+	Name     string `json:"name"`
+	ID       string `json:"id"`
+	Location string `json:"location"`
+	// Replaces is the id from which it takes the name, since format 6.
+	Replaces string `json:"replaces,omitempty"`
+}
+
+// Kind implements Change.
+func (RegisterArchive) Kind() string { return "register archive" }
+
+func (r RegisterArchive) apply(s *State, block stream.Header) Verdict {
+	archive, taken := s.Archives[r.Name]
+	name, known := s.Archives.nameOf(r.ID)
+	switch {
+	case known && name != r.Name:
+		return refuse(NameTaken, "this archive is already registered, as %s", name)
+	case taken && !known && r.Replaces == archive.ID && block.Format >= stream.Format6:
+		archive = Archive{ID: r.ID, Since: block.Number}
+		s.forgetExpiry()
+	case taken && !known:
+		return refuse(NameTaken, "another archive is registered as %s, at %s; choose another name, "+
+			"or run 'tidewater archives release %[1]s'", r.Name, archive.Location)
+	case !known && len(s.Archives) > 0 && s.recordsWishes():
+		return s.Archives.RefuseAnother()
+	case !known && len(s.Archives) >= maxArchives:
+		return refuse(tooManyArchives, "%d archives are registered, which is the most", maxArchives)
+	case !known:
+		archive = Archive{ID: r.ID, Since: block.Number}
+	}
+	if s.Archives == nil {
+		s.Archives = Archives{}
+	}
+	archive.Location = r.Location
+	s.Archives[r.Name] = archive
+	return Verdict{}
+}
+
+// ReportArchive says how far an archive reaches. That falls if it has lost its end.
+type ReportArchive struct {
+	ID        string      `json:"id"`
+	NextIndex uint64      `json:"nextIndex"`
+	Time      stream.Time `json:"time,omitempty"`
+	Problem   string      `json:"problem,omitempty"`
+	// ReadsFormat is as in an Archive.
+	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
+	// Branch is the one that the proposer was in when it found the archive's last block in its own log.
+	Branch uint64 `json:"branch,omitempty"`
+}
+
+// Kind implements Change.
+func (ReportArchive) Kind() string { return "report archive" }
+
+func (r ReportArchive) apply(s *State, block stream.Header) Verdict {
+	return s.changeArchive(r.ID, r.Branch, block, func(a *Archive) {
+		if r.NextIndex <= a.Look.Expiring {
+			a.Look.Expiring = 0
+		}
+		a.NextIndex, a.Time, a.Problem, a.ReadsFormat = r.NextIndex, r.Time, r.Problem, r.ReadsFormat
+	})
+}
+
+// changeArchive takes word of an archive, if that is registered, from a proposer in a branch.
+func (s *State) changeArchive(id string, branch uint64, block stream.Header, change func(*Archive)) Verdict {
+	name, known := s.Archives.nameOf(id)
+	if !known {
+		return Verdict{}
+	}
+	if branch != block.Branch.Number {
+		return refuse(Overtaken, "a blackout may have undone what the archive has")
+	}
+	archive := s.Archives[name]
+	change(&archive)
+	s.Archives[name] = archive
+	return Verdict{}
+}
+
+// ReleaseArchive ends a registration. Since says which, in case the change is ordered after a later one.
+type ReleaseArchive struct {
+	Name  string `json:"name"`
+	Since uint64 `json:"since"`
+}
+
+// Kind implements Change.
+func (ReleaseArchive) Kind() string { return "release archive" }
+
+func (r ReleaseArchive) apply(s *State, _ stream.Header) Verdict {
+	if archive, found := s.Archives[r.Name]; !found || archive.Since != r.Since {
+		return refuse(NotFound, "no archive is registered as %s; see 'tidewater archives'", r.Name)
+	}
+	delete(s.Archives, r.Name)
+	s.Wishes.Trim = Wish{} // Its operator meant to keep those commands in the archive.
+	s.forgetExpiry()
+	s.dropCopied()
+	return Verdict{}
+}

@@ -1,0 +1,243 @@
+package progress
+
+import (
+	"context"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// memory is how far back a reader's waiting counts toward the cause of its lag.
+	memory = stream.DeliveryDeadline
+	// looksFor is for how long after an outage a caller may be here only because its own node was cut off.
+	looksFor = 3 * MissedAfter
+)
+
+// Reader is one subscriber's entry on a board. The board's mutex guards it.
+type Reader struct {
+	board *Board
+	who   Subscriber
+	// worker is nil unless the subscriber is one of its processes.
+	worker *worker
+	// replaced ends when a later process gives the worker's id. It is nil without an id.
+	replaced context.Context
+	replace  context.CancelFunc
+	// startedAt is when its process began, if that has told its age.
+	startedAt time.Duration
+	// keys are those that its last call asked for, as fewestPrefixes returns them. They are nil if it has only reported.
+	keys []string
+	// open counts its calls in progress, and heardAt is when it last showed life.
+	open    int
+	heardAt time.Duration
+	// reports says that it is known to report, and unresponsive that it stopped long before the call ended.
+	reports, unresponsive bool
+	// answered says that its call ends with a page, after which it will call again. left says that it has ended otherwise.
+	answered, left bool
+	// ambiguousUntil is some time after it began a call beside another, which it has kept doing since ambiguousFrom.
+	ambiguousFrom, ambiguousUntil time.Duration
+	// works says that it has been served here, and noted that its worker knows that.
+	works, noted bool
+	// looksUntil is some time after it was told that the node is cut off.
+	looksUntil time.Duration
+	// replays says that it has no name, is in another process, began with old commands and has yet to
+	// catch up, as a tail from the start. Its lag is of its own choosing, and is not the node's.
+	replays bool
+	// applied is how far the application has got, and handed the first
+	// index that the node has not passed on, after the block with this number.
+	applied       Latest
+	handed, block uint64
+	// lastHanded is the position after that block, also in an earlier call.
+	lastHanded Position
+	// sent says when it was handed each command, and backlog has the stream's times of the inherited ones.
+	sent, backlog timeline
+
+	// waiting says whether it has been waiting for the node since changedAt. waited
+	// and worked share out the time before that, in which older times count less.
+	waiting        bool
+	changedAt      time.Duration
+	waited, worked float64
+}
+
+// Waiting says that the subscriber asks for a block.
+func (r *Reader) Waiting() {
+	now := r.board.lock()
+	defer r.board.mu.Unlock()
+	r.turn(now, true)
+}
+
+// Handed ends the wait, with a block or with nil.
+func (r *Reader) Handed(block *stream.Signed) {
+	now := r.board.lock()
+	defer r.board.mu.Unlock()
+	r.turn(now, false)
+	if block != nil {
+		r.handed, r.block = block.NextIndex(), block.Number
+		r.lastHanded = Position{Index: r.handed, Epoch: block.EpochNumber()}
+		r.sent.add(now, r.handed)
+		r.date(block.Header)
+	}
+	if block != nil && block.Count > 0 {
+		r.serve(now)
+	}
+}
+
+// Told says that the subscriber is told of all that the node has, and whether the node may lack something.
+func (r *Reader) Told(stale bool) {
+	now := r.board.lock()
+	defer r.board.mu.Unlock()
+	if stale {
+		r.looksUntil = now + looksFor
+	}
+	if now >= r.looksUntil {
+		r.serve(now)
+	}
+}
+
+func (r *Reader) serve(now time.Duration) {
+	if !r.works {
+		r.works = true
+		r.worker.hear(now, r)
+	}
+}
+
+// Select says which keys the call that Open began asks for.
+func (r *Reader) Select(keys stream.Prefixes) {
+	fewest := fewestPrefixes(keys)
+	r.board.lock()
+	defer r.board.mu.Unlock()
+	r.keys = fewest
+	if r.worker != nil && r.noted {
+		r.worker.compareKeys(r)
+	}
+}
+
+// hear takes a call or a report, with the position that it gives.
+func (r *Reader) hear(now time.Duration, next Position) {
+	was := r.applied.Load()
+	r.applied.Store(next)
+	r.works = r.works || (was.Index > 0 && next.Index > was.Index)
+	r.heardAt, r.unresponsive, r.left = now, false, false
+	r.worker.hear(now, r)
+}
+
+// Replaced returns a context that ends when a later process gives the worker's id, or nil if there is no id.
+func (r *Reader) Replaced() context.Context { return r.replaced }
+
+// Answered says that a caller who still waits gets a page.
+func (r *Reader) Answered() {
+	r.board.lock()
+	defer r.board.mu.Unlock()
+	r.answered = true
+}
+
+// Date takes the header of a block that the subscriber has got from elsewhere.
+func (r *Reader) Date(block stream.Header) {
+	r.board.lock()
+	defer r.board.mu.Unlock()
+	r.date(block)
+}
+
+func (r *Reader) date(block stream.Header) {
+	if block.FirstIndex < r.board.inherited {
+		r.backlog.add(sinceUnixEpoch(block.Time), block.NextIndex())
+	}
+}
+
+// Applied says that the application is done with all before a position.
+func (r *Reader) Applied(next Position) { r.applied.Store(next) }
+
+// withEpoch takes an application that gives no epoch to be in that of what it was handed.
+func (r *Reader) withEpoch(at Position) Position {
+	if at.Epoch == 0 && at.Index <= r.lastHanded.Index {
+		at.Epoch = r.lastHanded.Epoch
+	}
+	return at
+}
+
+// Close ends the call that Open began.
+func (r *Reader) Close() {
+	b := r.board
+	now := b.lock()
+	defer b.mu.Unlock()
+	// A page may go to a caller that has ended. Any other call lasts while its caller may be there: a dead machine looks like a frozen one.
+	if r.worker != nil && !r.isInside() && !r.answered {
+		r.worker.noteEnd(now, r)
+	}
+	if r.worker != nil && r.isTwo(now) {
+		r.worker.share()
+	}
+	r.open--
+	r.left = r.left || (r.open == 0 && !r.answered)
+	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
+	if r.worker == nil && r.open == 0 {
+		b.drop(r)
+	}
+}
+
+func (r *Reader) turn(now time.Duration, waiting bool) {
+	span := float64(now - r.changedAt)
+	if r.waiting {
+		r.waited += span
+	} else {
+		r.worked += span
+	}
+	if scale := float64(memory) / (r.waited + r.worked); scale < 1 {
+		r.waited, r.worked = r.waited*scale, r.worked*scale
+	}
+	r.waiting, r.changedAt = waiting, now
+}
+
+// starved reports whether the subscriber has lately spent most of its time waiting for the node.
+func (r *Reader) starved(now time.Duration) bool {
+	r.turn(now, r.waiting)
+	return r.waited > r.worked
+}
+
+// sitsOn reports whether the subscriber has had a command for too long. One in
+// another process may seem to wait for more, while commands pile up in its buffers.
+func (r *Reader) sitsOn(now time.Duration, index uint64) bool {
+	at, sent := r.sent.find(index)
+	return sent && now-at > stream.DeliveryDeadline
+}
+
+// present reports whether the application is there, or was just now.
+func (r *Reader) present(now time.Duration) bool {
+	return r.open > 0 || now-r.heardAt < MissedAfter
+}
+
+// runs is present, but for one that is known to have ended.
+func (r *Reader) runs(now time.Duration) bool { return r.open > 0 || (r.present(now) && !r.left) }
+
+// showsLife is runs, but for one that has stopped reporting. Its call outlasts a machine that was switched off.
+func (r *Reader) showsLife(now time.Duration) bool {
+	return r.runs(now) && (!r.reports || now-r.heardAt < MissedAfter)
+}
+
+// isAmbiguous reports whether its words may be those of two processes that give one instance, or none.
+func (r *Reader) isAmbiguous(now time.Duration) bool {
+	return now < r.ambiguousUntil || (r.who.Instance == 0 && r.open > 1)
+}
+
+// overlap notes the start of a call beside another.
+func (r *Reader) overlap(now time.Duration) {
+	if now >= r.ambiguousUntil {
+		r.ambiguousFrom = now
+	}
+	r.ambiguousUntil = now + MissedAfter
+}
+
+// isTwo reports whether the end of a call shows that an ambiguity is more than one process that tried again.
+// Either pages have long overlapped, or a call without an instance has run for a while beside another.
+func (r *Reader) isTwo(now time.Duration) bool {
+	switch {
+	case r.open < 2 || !r.isAmbiguous(now):
+		return false
+	case r.answered:
+		return now-r.ambiguousFrom > MissedAfter
+	}
+	return r.who.Instance == 0 && now-(r.ambiguousUntil-MissedAfter) > MissedAfter
+}
+
+// isInside reports whether it reads in the node's own process.
+func (r *Reader) isInside() bool { return r.who.Holder == "" }

@@ -1,0 +1,233 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/quota"
+	"tidewater.example/tidewater/internal/network/revocation"
+	"tidewater.example/tidewater/internal/network/transport"
+)
+
+// Protocol is the ALPN name of a framed protocol, with its version.
+type Protocol string
+
+// The framed protocols.
+const (
+	Control Protocol = "tidewater-control/5" // agreement's small messages
+	Payload Protocol = "tidewater-payload/5" // agreement's bulk
+	Gossip  Protocol = "tidewater-gossip/5"
+	Fleet   Protocol = "tidewater-fleet/5"  // receivers' reports
+	Submit  Protocol = "tidewater-submit/1" // the Go client's
+)
+
+// callers returns who may dial.
+func (p Protocol) callers() []identity.Role {
+	if p == Submit {
+		return []identity.Role{identity.Client, identity.Operator}
+	}
+	return p.servers()
+}
+
+// servers returns who may answer.
+func (p Protocol) servers() []identity.Role {
+	if p == Gossip || p == Fleet {
+		return []identity.Role{identity.Core, identity.Receiver}
+	}
+	return []identity.Role{identity.Core}
+}
+
+// refusalGrace is how long a refused peer has to read the reason.
+const refusalGrace = time.Second
+
+// Handle serves a protocol to the roles that may speak it. Each connection's
+// handler has its own goroutine, and the connection is closed when it returns.
+func (n *Node) Handle(p Protocol, handler func(*transport.Conn)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.handlers[p] = handler
+}
+
+// Dial connects to a node whose role may speak the protocol. The context covers
+// the dial alone. If that node refuses this one, Receive says why.
+func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	s, err := n.endpoint.Dial(ctx, addr, string(p), p.servers())
+	if err != nil {
+		n.dialEnded(addr, err)
+		return nil, err
+	}
+	n.renewals.KeepOwn()
+	conn := n.frame(s)
+	if err := n.enroll(s, conn); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	go func() {
+		<-conn.Done()
+		n.sessions.Remove(s.TLS)
+		if err := conn.Err(); !errors.Is(err, identity.ErrUntrusted) { // or else this node cut off a revoked one
+			n.dialEnded(addr, err)
+		}
+	}()
+	return conn, nil
+}
+
+// frame starts framing on a session, and takes the notices that come on it.
+func (n *Node) frame(s *transport.Session) *transport.Conn {
+	return revocation.NewConn(s, n.Credentials(), func(notice []byte) error {
+		n.renewals.Learn(s.Peer, notice)
+		return n.revocations.Hear(notice)
+	})
+}
+
+// dialEnded logs a cause that only an operator can cure, once a minute at most.
+func (n *Node) dialEnded(addr string, cause error) {
+	aboutCredentials := transport.Distrusted(cause) || n.Credentials().Self().Expired()
+	switch {
+	case errors.Is(cause, transport.ErrOtherVersion) && due(&n.distrustLogged, time.Minute):
+		n.log.Error("cannot join a node", "address", addr, "cause", cause)
+	case aboutCredentials && due(&n.distrustLogged, time.Minute):
+		n.log.Error("cannot join a node: check its address and this node's credentials", "address", addr, "cause", cause)
+	}
+}
+
+// Dial is Node.Dial for a holder that runs no node. A nil network is TCP.
+func Dial(ctx context.Context, credentials *identity.Credentials, network transport.Network, addr string, p Protocol) (*transport.Conn, error) {
+	endpoint := transport.NewEndpoint(credentials, network)
+	endpoint.RenewIfDue(ctx, addr)
+	s, err := endpoint.Dial(ctx, addr, string(p), p.servers())
+	if err != nil {
+		return nil, err
+	}
+	endpoint.TendCertificates(s, addr)
+	conn := revocation.NewConn(s, credentials, func(pem []byte) error {
+		_, badRevocation := credentials.AddRevocations(pem)
+		_, badHistory := credentials.AddHistory(pem)
+		return errors.Join(badRevocation, badHistory, credentials.CheckRevoked(s.Peer))
+	})
+	revocation.TellHistory(conn, credentials)
+	return conn, nil
+}
+
+// enroll admits a session, with its Conn if it is framed. It checks revocations
+// and offers them after the session is on record, so that none can slip between.
+func (n *Node) enroll(s *transport.Session, conn *transport.Conn) error {
+	if err := n.sessions.Add(s, conn); err != nil {
+		return err
+	}
+	if err := n.Credentials().CheckRevoked(s.Peer); err != nil {
+		n.sessions.Remove(s.TLS)
+		return err
+	}
+	if conn != nil {
+		n.revocations.Greet(conn)
+		n.renewals.Greet(conn)
+	}
+	if conn == nil || !s.Peer.Role.IsNode() {
+		n.renewals.NoteShown(s.Peer)
+	}
+	return nil
+}
+
+func (n *Node) acceptLoop() {
+	for {
+		plain, err := n.listener.Accept()
+		if n.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			if err == nil {
+				_ = plain.Close()
+			}
+			return
+		}
+		if err != nil { // out of file descriptors, most likely
+			n.refused("", err)
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
+		greeted := n.sessions.Greet(plain)
+		n.tasks.Go(func() {
+			s, err := n.endpoint.Accept(n.ctx, plain, n.protocols())
+			if err == nil {
+				n.route(s, greeted)
+				return
+			}
+			if greeted(); !hungUp(err) {
+				n.refused(plain.RemoteAddr().String(), err)
+			}
+		})
+	}
+}
+
+// hungUp tells an abandoned dial or a port check, which is no news, from a refusal.
+func hungUp(err error) bool {
+	return slices.ContainsFunc([]error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE, context.Canceled},
+		func(target error) bool { return errors.Is(err, target) })
+}
+
+func (n *Node) protocols() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	names := []string{"h2", "http/1.1", identity.RenewalProtocol}
+	for p := range n.handlers {
+		names = append(names, string(p))
+	}
+	if n.Credentials().Self().Role != identity.Core {
+		// A client that takes this node for a core then gets to see its certificate, and says so.
+		names = append(names, string(Submit))
+	}
+	return names
+}
+
+// route serves a session. It calls greeted once that counts among the admitted, or is closed.
+func (n *Node) route(s *transport.Session, greeted func()) {
+	if s.Protocol == identity.RenewalProtocol { // Its caller may have expired, so it is never admitted.
+		defer greeted()
+		n.renewals.Serve(n.ctx, s)
+		return
+	}
+	p := Protocol(s.Protocol)
+	n.mu.Lock()
+	handler := n.handlers[p]
+	n.mu.Unlock()
+	if handler == nil {
+		refusal := n.enroll(s, nil)
+		if refusal == nil {
+			greeted()
+		} else {
+			time.AfterFunc(refusalGrace, func() { s.Close(); greeted() })
+		}
+		n.api.Take(s, refusal)
+		return
+	}
+
+	conn := n.frame(s)
+	defer conn.Close()
+	err := fmt.Errorf("%s may not speak %s", s.Peer, p)
+	if slices.Contains(p.callers(), s.Peer.Role) {
+		err = n.enroll(s, conn)
+	}
+	if err != nil {
+		n.refused(conn.RemoteAddr().String(), err)
+		n.revocations.Dismiss(conn)
+		ctx, cancel := context.WithTimeout(n.ctx, refusalGrace)
+		defer cancel()
+		defer greeted()
+		conn.Refuse(ctx, err, errors.Is(err, quota.ErrFull) || errors.Is(err, net.ErrClosed))
+		return
+	}
+	greeted()
+	defer n.sessions.Remove(s.TLS)
+	handler(conn)
+	if err := conn.Err(); errors.Is(err, transport.ErrMalformedFrame) {
+		n.refused(conn.RemoteAddr().String(), err)
+	}
+}

@@ -1,0 +1,16 @@
+package agreement_test
+
+import (
+	"testing"
+
+	"tidewater.example/tidewater/internal/rigs/sim/agreement"
+)
+
+func TestTheRulesHoldHoweverBatchesAreCompressed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		if _, err := agreement.Run(agreement.Options{Seed: seed + 1, Compressed: true}); err != nil {
+			t.Errorf("seed %d: %v", seed+1, err)
+		}
+	}
+}
