@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -176,7 +177,8 @@ func (c *Client) giveUp(r request, ttl time.Duration, failure error) <-chan erro
 		var err error
 		defer func() { done <- err }()
 		patience, pending := max(ttl, delivery), errors.Is(failure, tidewater.ErrUnknown)
-		for until, pause := time.Now().Add(patience), delivery/16; pending || time.Now().Before(until); pause = min(2*pause, delivery) {
+		until, backoff := time.Now().Add(patience), retry.New(delivery/16, delivery)
+		for pending || time.Now().Before(until) {
 			ctx, cancel := context.WithCancel(context.Background())
 			go c.limitWait(ctx, cancel, patience)
 			var again bool
@@ -187,7 +189,7 @@ func (c *Client) giveUp(r request, ttl time.Duration, failure error) <-chan erro
 			if cancel(); !again {
 				return
 			}
-			time.Sleep(pause)
+			time.Sleep(backoff.Next())
 		}
 	}()
 	return done

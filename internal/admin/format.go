@@ -10,6 +10,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node/health"
 	"tidewater.example/tidewater/internal/stream"
@@ -51,7 +52,7 @@ func (r Report) CheckCores(format uint32) error {
 	switch {
 	case len(old) > 0:
 		return fmt.Errorf("format %d would stop %s; upgrade every core that runs", format, someOf(old))
-	case r.Voting <= r.Cores/2:
+	case r.Voting < quorum.Majority(r.Cores):
 		return fmt.Errorf("only %d of %d cores answer and vote; see tidewater status", r.Voting, r.Cores)
 	}
 	return r.checkArchives(format)

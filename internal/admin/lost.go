@@ -13,6 +13,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -117,7 +118,7 @@ func planLoss(r Report, names []string) (plan lossPlan, _ error) {
 			plan.undeclared = append(plan.undeclared, name)
 		}
 	}
-	majority := r.Cores/2 + 1
+	majority := quorum.Majority(r.Cores)
 	plan.mayBeOld = whole - majority
 	silent := silentCores(r, func(name string) bool { return lost[name] || slices.Contains(names, name) })
 	switch {

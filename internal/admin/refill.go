@@ -3,6 +3,7 @@ package admin
 import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 )
 
 // CanRefill reports whether the cores that answered would let another recover that has lost votes:
@@ -26,5 +27,5 @@ func (r Report) CanRefill(core string) bool {
 		covered = covered || role == metadata.Covered && seat.GetName() == core
 		witnessed = witnessed && (role != metadata.Voter || a.GetVoting())
 	}
-	return whole > r.Cores/2 || covered && witnessed
+	return whole >= quorum.Majority(r.Cores) || covered && witnessed
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node/health"
@@ -211,7 +212,7 @@ func (r *Report) problem(format string, args ...any) {
 }
 
 func (r *Report) diagnoseQuorum() {
-	switch majority := r.Cores/2 + 1; {
+	switch majority := quorum.Majority(r.Cores); {
 	case r.Voting < majority && r.Voting+r.catchingUp >= majority && r.Leader != "":
 		r.problem("Only %d of %d cores are level, so commits rest on those that are catching up. Restart none, and bring back the cores below.", r.Voting, r.Cores)
 	case r.Voting < majority:

@@ -20,6 +20,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/subscribe"
@@ -172,7 +173,8 @@ func (v *View) startTally(ctx context.Context, a current.Arrival) (t *tally, sto
 func (v *View) inquireAt(ctx context.Context, address string, request *v1.StandingsRequest, core *informant) {
 	service := tidewaterv1connect.NewStandingServiceClient(v.coreClient, "https://"+address,
 		connect.WithReadMaxBytes(maxStandingsBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	for wait := pollEvery / 32; ctx.Err() == nil; wait = min(2*wait, pollEvery/4) {
+	backoff := retry.New(pollEvery/32, pollEvery/4)
+	for ctx.Err() == nil {
 		call, err := service.Standings(ctx, connect.NewRequest(request))
 		if err == nil {
 			for call.Receive() {
@@ -181,6 +183,6 @@ func (v *View) inquireAt(ctx context.Context, address string, request *v1.Standi
 			_ = call.Close() // it has ended
 		}
 		core.fail()
-		_ = wake.After(ctx, wait) // the loop looks at ctx
+		_ = backoff.Wait(ctx) // the loop looks at ctx
 	}
 }

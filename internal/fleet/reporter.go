@@ -10,6 +10,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/consensus/record"
@@ -83,15 +84,15 @@ func (r *Reporter) direct(conn *transport.Conn) {
 
 // run tries all that it knows of in turn, and waits longer after each round that failed.
 func (r *Reporter) run(ctx context.Context) {
-	const leastWait = pollEvery / 16
-	for wait := leastWait; ; wait = min(2*wait, pollEvery) {
+	backoff := retry.NewJittered(pollEvery/16, pollEvery)
+	for {
 		for _, address := range r.candidates() {
 			if r.reportTo(ctx, address) {
-				wait = leastWait
+				backoff.Reset()
 				break
 			}
 		}
-		if wake.After(ctx, wait/2+rand.N(wait)) != nil {
+		if backoff.Wait(ctx) != nil {
 			return
 		}
 	}

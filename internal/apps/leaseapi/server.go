@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -103,7 +104,8 @@ func (s *Server) begin(t *table, trouble error) {
 
 // Run keeps the table until ctx ends. After a restore, or any other end of its replica, it starts anew.
 func (s *Server) Run(ctx context.Context, receiver *tidewater.Receiver) {
-	for pause := stream.DeliveryDeadline / 16; ; pause = min(2*pause, 8*stream.DeliveryDeadline) {
+	backoff := retry.New(stream.DeliveryDeadline/16, 8*stream.DeliveryDeadline)
+	for {
 		began := time.Now()
 		err := s.keep(ctx, receiver)
 		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); trimmed {
@@ -113,8 +115,9 @@ func (s *Server) Run(ctx context.Context, receiver *tidewater.Receiver) {
 			return
 		}
 		if time.Since(began) > 8*stream.DeliveryDeadline {
-			pause = stream.DeliveryDeadline / 16
+			backoff.Reset()
 		}
+		pause := backoff.Next()
 		s.config.Logger.Warn("cannot serve leases", "error", err, "next_try_in", pause)
 		if wake.After(ctx, pause) != nil {
 			return

@@ -3,10 +3,10 @@ package submit
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/route"
 	"tidewater.example/tidewater/internal/stream"
@@ -50,11 +50,12 @@ type link struct {
 
 // connect keeps a link connected until ctx ends.
 func (c *Client) connect(ctx context.Context, l *link, open Opener, denied func(error)) {
-	for pause := firstRedial; ; pause = min(2*pause, lastRedial) {
+	backoff := retry.NewJittered(firstRedial, lastRedial)
+	for {
 		err := c.converse(ctx, l, open)
 		c.mu.Lock()
 		if l.state != route.Down {
-			pause = firstRedial
+			backoff.Reset()
 		}
 		l.drop, l.state, l.trouble = nil, route.Down, err
 		now := time.Since(c.started)
@@ -67,7 +68,7 @@ func (c *Client) connect(ctx context.Context, l *link, open Opener, denied func(
 			}
 		}
 		c.mu.Unlock()
-		if wake.After(ctx, pause/2+rand.N(pause)) != nil {
+		if backoff.Wait(ctx) != nil {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/consensus/record"
 )
 
@@ -27,7 +28,7 @@ func (n *Node) Amend(list metadata.Cores, place record.Core, seat metadata.Seat)
 	list.Seats[place] = seat
 	list.Generation++
 	staying := rolesOf(&list).members().Where(func(c record.Core) bool { return !list.Seats[c].Leaving })
-	live, majority := staying&running&n.live(), staying.Len()/2+1
+	live, majority := staying&running&n.live(), quorum.Majority(staying.Len())
 	level := live & n.level()
 	switch {
 	case staying == 0:

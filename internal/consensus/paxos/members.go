@@ -54,6 +54,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/consensus/record"
 )
 
@@ -85,7 +86,7 @@ func assign(list metadata.Cores, cores Set, role metadata.Role) metadata.Cores {
 
 func (r roles) members() Set { return r.witnesses | r.covered | r.aside }
 
-func (r roles) majority() int { return r.members().Len()/2 + 1 }
+func (r roles) majority() int { return quorum.Majority(r.members().Len()) }
 
 // quorum reports whether some cores include one.
 func (r roles) quorum(cores Set) bool {

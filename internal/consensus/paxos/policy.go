@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/estimate"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -98,7 +99,7 @@ func (v *View) Me() *Status { return &v.Peers[v.Self].Status }
 func (v *View) Others() Set { return v.All &^ Only(v.Self) }
 
 // Majority returns the size of a majority.
-func (v *View) Majority() int { return (v.All&^v.Learners).Len()/2 + 1 }
+func (v *View) Majority() int { return quorum.Majority((v.All &^ v.Learners).Len()) }
 
 func (v *View) majorityIn(cores Set) bool { return (cores &^ v.Learners).Len() >= v.Majority() }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -67,7 +68,7 @@ func (v *View) mostBeganAt() uint64 {
 	for c := range (members & v.fellows()).All() {
 		starts = append(starts, v.Peers[c].Disk.first())
 	}
-	majority := members.Len()/2 + 1
+	majority := quorum.Majority(members.Len())
 	if len(starts) < majority {
 		return 1
 	}

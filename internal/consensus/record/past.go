@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/assert"
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -214,7 +215,7 @@ func (m meeting) names(keep func(Offer) bool) (names []string) {
 	return names
 }
 
-func (m meeting) majority() int { return len(m.names(m.votes))/2 + 1 }
+func (m meeting) majority() int { return quorum.Majority(len(m.names(m.votes))) }
 
 // canFinish reports whether a majority has taken a bootstrap record or can still take it, and is where that says.
 func (m meeting) canFinish(c Bootstrap) bool {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/quota"
@@ -71,23 +72,25 @@ func (k *Keeper) Learn(from identity.Peer, notice []byte) {
 // followCores fetches what other cores have. Unless it has nothing, it waits first, since an operator hands the same to all
 // at about one time.
 func (k *Keeper) followCores(ctx context.Context) {
-	var retry <-chan time.Time
-	for pause := stream.DeliveryDeadline; ; pause = min(2*pause, time.Hour) {
+	var again <-chan time.Time
+	backoff := retry.New(stream.DeliveryDeadline, time.Hour)
+	for {
 		select {
 		case <-ctx.Done():
-		case <-retry:
+		case <-again:
 		case <-k.differs:
-			pause = stream.DeliveryDeadline
+			backoff.Reset()
 		}
 		if ctx.Err() != nil || k.stocked.Load() && wake.After(ctx, stream.DeliveryDeadline) != nil {
 			return
 		}
-		retry = nil
+		again = nil
+		pause := backoff.Next()
 		for _, address := range k.shuffledSources() {
 			digest := k.currentDigest()
 			theirs, err := k.endpoint.CallRenewals(ctx, address, transport.RenewalCall{ListUnless: digest[:]})
 			if err != nil {
-				retry = time.After(pause)
+				again = time.After(pause)
 			}
 			k.keep(theirs...)
 		}

@@ -1,9 +1,8 @@
 // Package knownbug marks the test of an open bug as expected to fail.
 //
 // Such a test runs whole, at its full limits. It hands over the one failure that
-// the bug causes as an error, and reports any other as usual. The README's known
-// issues must have a line that begins with the bug's title, and docs/known-issues.md
-// a section under that title which names the test.
+// the bug causes as an error, and reports any other as usual. docs/known-issues.md
+// must have a section under the bug's title which names the test.
 package knownbug
 
 import (
@@ -16,15 +15,14 @@ import (
 	"testing"
 )
 
-const readme, details, guarantees = "README.md", "docs/known-issues.md", "docs/guarantees.md"
+const details, guarantees = "docs/known-issues.md", "docs/guarantees.md"
 
 // Always expects a failure that every run shows. If there is none, the test fails
-// until the mark and the bug's entries are removed.
+// until the mark and the bug's entry are removed.
 func Always(t testing.TB, title string, failure error) {
 	t.Helper()
 	if failure == nil {
-		t.Errorf("the known issue %q no longer shows: remove this mark, and its entries in %s and %s",
-			title, readme, details)
+		t.Errorf("the known issue %q no longer shows: remove this mark, and its entry in %s", title, details)
 	}
 	Sometimes(t, title, failure)
 }
@@ -32,9 +30,6 @@ func Always(t testing.TB, title string, failure error) {
 // Sometimes allows a failure that depends on a race, or on the machine.
 func Sometimes(t testing.TB, title string, failure error) {
 	t.Helper()
-	if !strings.Contains(section(page(t, readme), "## Known issues"), "\n- "+title) {
-		t.Errorf("the known issues in %s have no line %q", readme, title)
-	}
 	test, _, _ := strings.Cut(t.Name(), "/")
 	if !strings.Contains(section(page(t, details), "### "+title), "`"+test+"`") {
 		t.Errorf("%s has no section %q that names %s", details, title, test)

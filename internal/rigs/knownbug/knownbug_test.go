@@ -17,8 +17,7 @@ func (r *recorder) Errorf(string, ...any) { r.failed = true }
 func TestOnlyAListedFailureIsExcused(t *testing.T) {
 	const test = "Test: `TestOnlyAListedFailureIsExcused`.\n"
 	pages := fstest.MapFS{
-		readme:  {Data: []byte("# T\n## Known issues\n- Late.\n- Slow.\n- Brief.\n## Limits\n- Small.\n")},
-		details: {Data: []byte("# T\n### Slow\nTest: `TestOther`.\n### Late\n" + test + "### Small\n" + test)},
+		details: {Data: []byte("# T\n### Slow\nTest: `TestOther`.\n### Late\n" + test + "### Small\n")},
 	}
 	before := repository
 	repository = func() (fs.FS, error) { return pages, nil }
@@ -31,14 +30,13 @@ func TestOnlyAListedFailureIsExcused(t *testing.T) {
 		failure error
 		fails   bool
 	}{
-		"the bug shows":                {Always, "Late", late, false},
-		"the bug is gone":              {Always, "Late", nil, true},
-		"the race is lost":             {Sometimes, "Late", late, false},
-		"the race is won":              {Sometimes, "Late", nil, false},
-		"no entry":                     {Sometimes, "Lost", late, true},
-		"a line without details":       {Always, "Brief", late, true},
-		"the entry of another test":    {Always, "Slow", late, true},
-		"an entry outside the section": {Always, "Small", late, true},
+		"the bug shows":             {Always, "Late", late, false},
+		"the bug is gone":           {Always, "Late", nil, true},
+		"the race is lost":          {Sometimes, "Late", late, false},
+		"the race is won":           {Sometimes, "Late", nil, false},
+		"no entry":                  {Sometimes, "Lost", late, true},
+		"the entry of another test": {Always, "Slow", late, true},
+		"an entry without a test":   {Always, "Small", late, true},
 	} {
 		r := &recorder{TB: t}
 		c.mark(r, c.title, c.failure)

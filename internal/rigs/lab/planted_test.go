@@ -63,7 +63,7 @@ func TestTheLabCatchesPlantedDefects(t *testing.T) {
 			},
 		}, "has synced"},
 		{"a quorum of 3", []plant.Edit{
-			{File: "internal/consensus/paxos/members.go", Old: "r.members().Len()/2 + 1", New: "3"},
+			{File: "internal/consensus/paxos/members.go", Old: "quorum.Majority(r.members().Len())", New: "min(3, quorum.Majority(r.members().Len()))"},
 		}, "has synced"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/rpc"
@@ -187,7 +188,7 @@ func (k *Keeper) awaitPeers(ctx context.Context) {
 }
 
 // majorityOf returns how many cores make a majority of some peers and this core.
-func majorityOf(peers []member) int { return (len(peers)+1)/2 + 1 }
+func majorityOf(peers []member) int { return quorum.Majority(len(peers) + 1) }
 
 // askMajority is ask, for as many as make a majority with this core.
 func (k *Keeper) askMajority(ctx, life context.Context, r request, restFor time.Duration) error {

@@ -90,7 +90,7 @@ func TestPlantedDefects(t *testing.T) {
 			File: "internal/consensus/paxos/members.go", Old: " && cores&r.witnesses != 0", New: "",
 		},
 		"setting a core aside makes quorums smaller": {
-			File: "internal/consensus/paxos/members.go", Old: "return r.members().Len()/2 + 1", New: "return r.members().Len()/2 + 1 - min(r.aside.Len(), r.members().Len()/2)",
+			File: "internal/consensus/paxos/members.go", Old: "return quorum.Majority(r.members().Len())", New: "return quorum.Majority(r.members().Len()) - min(r.aside.Len(), r.members().Len()/2)",
 		},
 		"a core comes back in one step": {
 			File: "internal/consensus/paxos/members.go", Old: "list.Frozen = false\n\t\t\treturn list", New: "next.Frozen = false",
