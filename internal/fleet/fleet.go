@@ -4,6 +4,8 @@
 // cores keep the reports in memory, and agree on a roster of whom to expect. Whoever
 // wants the whole picture asks every core, and merges the answers. All of it only
 // observes: nothing is tuned from it, and no delivery waits for it.
+//
+// The reasons are in journal/decisions: 0069, 0173 and 4100.
 package fleet
 
 import (

@@ -39,4 +39,6 @@
 // a reader gets whole blocks by consecutive numbers, starting with one whose
 // signed header covers its index. No message and no answer of the Policy has a say
 // in that: they decide only how soon a block comes.
+//
+// The reasons are in journal/decisions: 0100, 0142 and 4350.
 package gossip

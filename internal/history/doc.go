@@ -16,4 +16,6 @@
 // proof also has a hash of the history, with which [Proof.Matches] can overrule them, given the block.
 //
 // Everything here is a pure function. Package subscribe fetches the blocks, and waits for nodes that lag.
+//
+// The reasons are in journal/decisions: 0125 and 4200.
 package history

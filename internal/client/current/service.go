@@ -1,5 +1,7 @@
 // Package current has both ends of the call for a read index, and the caller's end of await.
 // internal/consensus/paxos/read.go says why a read index is safe, and internal/fleet/await.go why a yes is true.
+//
+// The reasons are in journal/decisions: 1110.
 package current
 
 import (

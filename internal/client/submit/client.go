@@ -6,6 +6,8 @@
 // commit each number once and in turn; so any resend, to any core, is harmless.
 // A command is called refused only when every attempt at it, and at each later
 // one, was refused before it was logged.
+//
+// The reasons are in journal/decisions: 0040 and 0041.
 package submit
 
 import (

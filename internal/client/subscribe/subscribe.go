@@ -1,5 +1,7 @@
 // Package subscribe reads the stream on behalf of applications: the rules that
 // every subscription keeps, the network API's handlers, and their client.
+//
+// The reasons are in journal/decisions: 0060 and 1101.
 package subscribe
 
 import (

@@ -3,6 +3,8 @@
 //
 // "The promise" is stream.DeliveryDeadline, the 2 s from commit to delivery. docs/tuning.md lists the
 // controllers.
+//
+// The reasons are in journal/decisions: 0014, 0090 and 1030.
 package agree
 
 import (

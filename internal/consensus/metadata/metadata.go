@@ -7,6 +7,8 @@
 // field, write a type with the methods of Change, and list it in kinds. Both are stored
 // as JSON, so their names are part of the format. A core that lacks a kind or a field cannot
 // skip it, and stops: so propose it only once its format is in force.
+//
+// The reasons are in journal/decisions: 0120.
 package metadata
 
 import (

@@ -62,4 +62,6 @@
 // branch after a blackout. blackout.go has that argument.
 //
 // Reads. read.go says why a read index misses no acknowledged command.
+//
+// The reasons are in journal/decisions: 0010, 0011, 0012, 0160 and 4300.
 package paxos

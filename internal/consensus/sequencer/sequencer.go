@@ -6,6 +6,8 @@
 // changed the table, in their order, and only at its end are metadata changes judged and clients evicted.
 // So a core that applies decided batches and one that installs finished blocks arrive
 // at the same table.
+//
+// The reasons are in journal/decisions: 0013 and 0920.
 package sequencer
 
 import (

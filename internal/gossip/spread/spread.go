@@ -13,6 +13,8 @@
 //	hub.go       the same where few can be dialed
 //	price.go     what a parent costs
 //	timeout.go   how long a neighbor may be silent
+//
+// The reasons are in journal/decisions: 0101, 0102, 0143 and 0144.
 package spread
 
 import (

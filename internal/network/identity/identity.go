@@ -5,6 +5,8 @@
 // and role in the certificate, and signs revocations, which any node can check
 // and pass on. A core's certificate in turn vouches for the key with which that
 // core signs the stream.
+//
+// The reasons are in journal/decisions: 0030 and 0033.
 package identity
 
 import (

@@ -4,6 +4,8 @@
 // TLS and turns many records into one system call. A Conn sits above TLS, and
 // adds frames and a send queue that never blocks its caller. A Parcel is
 // encrypted once for many Conns.
+//
+// The reasons are in journal/decisions: 0031.
 package transport
 
 import (

@@ -1,6 +1,8 @@
 // Package lab runs a scenario with real processes: it starts this machine's share
 // of the nodes, offers its share of the load, applies the events and keeps
 // records. Package check judges the records. One machine is the case of one host.
+//
+// The reasons are in journal/decisions: 0070 and 0071.
 package lab
 
 import (

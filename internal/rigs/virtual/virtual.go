@@ -4,6 +4,8 @@
 // nothing, computing takes no time, and no verdict depends on the machine's load. The price is that the clock stands
 // still, and the test hangs, while any goroutine spins or waits for a real socket, a process or a sync.Mutex.
 // Sleep in a loop that polls, give every node and client the test's [Network], and hold up a fake with a [Gate].
+//
+// The reasons are in journal/decisions: 0950.
 package virtual
 
 import (

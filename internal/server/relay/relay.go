@@ -7,6 +7,8 @@
 // reads get goroutines of their own. So no neighbor and no application can hold
 // up another, and the machine only ever sees blocks that a core signed, all of
 // one epoch.
+//
+// The reasons are in journal/decisions: 0062 and 1052.
 package relay
 
 import (

@@ -11,6 +11,8 @@
 //   - A member that has never told its retention keeps all. One that is away keeps what it last told.
 //   - A metadata change names the retentions and the list of cores that it was made from, and is refused if either has changed.
 //   - Age goes by the time of the last block, which no single clock can move.
+//
+// The reasons are in journal/decisions: 0910.
 package retention
 
 import (

@@ -3,6 +3,8 @@
 // Which snapshots count, and how far the log may be trimmed, is decided in the log: see package
 // metadata. The core that takes a snapshot has a majority store its bytes, and then proposes it.
 // A core that lacks the bytes of a snapshot that counts fetches them.
+//
+// The reasons are in journal/decisions: 0121 and 0123.
 package snapshot
 
 import (

@@ -27,4 +27,6 @@
 //   - A cluster is told only of runs that are stored, in a store that still has the id under which it was registered.
 //     An id stands for one place, so a copy gets another.
 //   - The cluster deletes only what the writer has just found in that store: see answer.go.
+//
+// The reasons are in journal/decisions: 1020 and 4050.
 package archive

@@ -10,4 +10,6 @@
 //   - The new epoch parts from the old at the last command that a source proves decided, or at the chosen one.
 //   - It is read back before it counts, and whatever it lacks takes the operator's consent.
 //   - It follows from the sources and the limit alone, so all cores get the same.
+//
+// The reasons are in journal/decisions: 0930, 1000 and 4150.
 package restore

@@ -29,6 +29,8 @@
 //   - What a failed sync covered reads well for a while, and no later sync writes it.
 //     A process may die before it learns of the failure. So every start writes again
 //     all that may be so: the last frame, and the names that were being given.
+//
+// The reasons are in journal/decisions: 0020, 0021 and 1010.
 package store
 
 import (

@@ -3,6 +3,8 @@
 //	codec | plain length | the codec's output, as bytes
 //
 // So two rows, one after the other, are a row too.
+//
+// The reasons are in journal/decisions: 1040.
 package compress
 
 import (

@@ -6,6 +6,8 @@
 // must answer every client and bring every core to the same end. Then it must do
 // so again with a minority gone for good. Safety is checked throughout. If all disks
 // were copied, the copies are put back at the end, and if one was backed up, that is restored.
+//
+// The reasons are in journal/decisions: 0022.
 package agreement
 
 import (

@@ -2,6 +2,8 @@
 // virtual time, under a lab scenario. Blocks are sizes only, so ten thousand
 // receivers fit. Agreement is a stand-in that cuts blocks by the cores' own policy,
 // and hands them to the cores.
+//
+// The reasons are in journal/decisions: 0137.
 package fleet
 
 import (
