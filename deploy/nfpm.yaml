@@ -27,7 +27,7 @@ contents:
   # The pages lie as in the repository, so that the links between them work.
   - {src: ../*.md, dst: /usr/share/doc/tidewater/, file_info: *text}
   - {src: ../docs/*.md, dst: /usr/share/doc/tidewater/docs/, file_info: *text}
-  - {src: ../journal/*.md, dst: /usr/share/doc/tidewater/journal/, file_info: *text}
+  - {src: ../journal, dst: /usr/share/doc/tidewater/journal, type: tree}
   - {src: ../bench/peers/README.md, dst: /usr/share/doc/tidewater/bench/peers/, file_info: *text}
   - {src: alerts.yml, dst: /usr/share/doc/tidewater/, file_info: *text}
   - {src: prometheus.yml, dst: /usr/share/doc/tidewater/, file_info: *text}
