@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	writing "tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
@@ -63,7 +64,7 @@ func liveReader(t *testing.T, cluster *identitytest.Cluster, log *archivetest.Lo
 	n := must(node.New(node.Config{Credentials: core, Listen: "127.0.0.1:0", Network: virtual.Network(t)}))(t)
 	t.Cleanup(n.Close)
 	source := idleLog{log, core.StreamSigner(), oldest, time.Now()}
-	subscribe.Handler{Source: source, Progress: progress.NewBoard(), Stale: func() bool { return false }}.Mount(n)
+	subscriptions.Handler{Source: source, Progress: progress.NewBoard(), Stale: func() bool { return false }}.Mount(n)
 	n.Serve()
 	config := tidewater.SubscriberConfig{Credentials: cluster.File(identity.Client, "app"), Addresses: []string{n.Address()}}
 	subscriber := must(tidewater.NewSubscriber(config, coretest.SubscriberOn(virtual.Network(t))))(t)

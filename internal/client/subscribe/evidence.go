@@ -7,12 +7,9 @@ import (
 	"errors"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/history"
-	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -20,25 +17,6 @@ var errUnproved = errors.New("it refuses the position, and shows no word of a co
 
 // IsVerdict reports whether an error says that commands are trimmed or lost, or refuses a position.
 func IsVerdict(err error) bool { return isGone(err) || history.Refuses(err) }
-
-// prove is ToConnect for a caller that checks signatures.
-func (h Handler) prove(err error) error {
-	told := ToConnect(err)
-	if h.Evidence == nil || !IsVerdict(err) {
-		return told
-	}
-	tick := h.Evidence(err)
-	warrant, unknown := h.credentials.Warrant(tick.Signer)
-	e, is := errors.AsType[*connect.Error](told)
-	if !is || unknown != nil {
-		return told
-	}
-	if refusal, is := errors.AsType[*history.UnknownHistoryError](err); is {
-		// A Go reader of v0.5.0 knows only this refusal, and without it would ask for ever. Later ones go by the first.
-		_ = rpc.WithDetail(e, &v1.EpochChanged{Epoch: refusal.Epoch, FirstIndex: 1})
-	}
-	return rpc.WithDetail(e, &v1.Evidence{Tick: tick.Append(nil), Warrant: warrant})
-}
 
 // evidenceIn returns the tick in a node's error, or the zero one unless a core has signed it.
 func (r *Remote) evidenceIn(err error) stream.Tick {

@@ -13,11 +13,12 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // remoteOf returns a reader of cores with these handlers, in this order, and the line to each.
-func remoteOf(t *testing.T, cluster *identitytest.Cluster, core *identity.Credentials, handlers ...subscribe.Handler) (remote *subscribe.Remote, ways []*line) {
+func remoteOf(t *testing.T, cluster *identitytest.Cluster, core *identity.Credentials, handlers ...subscriptions.Handler) (remote *subscribe.Remote, ways []*line) {
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // for what is still on the lines
 	app, network := cluster.Credentials(identity.Client, "app"), lines{}
 	remote = &subscribe.Remote{HTTP: transport.HTTPClient(app, network, identity.Core), Credentials: app, Logger: slog.New(slog.DiscardHandler), Life: t.Context()}
@@ -38,7 +39,7 @@ func remoteOf(t *testing.T, cluster *identitytest.Cluster, core *identity.Creden
 
 func TestAHungNodeHoldsUpNoQuestionAboutSnapshots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		healthy := subscribe.Handler{Snapshots: offered{newest: stream.Snapshot{Application: "locks", Index: 7}}, Stale: func() bool { return false }}
+		healthy := subscriptions.Handler{Snapshots: offered{newest: stream.Snapshot{Application: "locks", Index: 7}}, Stale: func() bool { return false }}
 		cluster := identitytest.New(t, 1)
 		remote, ways := remoteOf(t, cluster, cluster.Core(0), healthy, healthy)
 		for range 3 { // each call begins at another node
@@ -56,7 +57,7 @@ func TestASecondSubscriptionBeginsWhereTheFirstIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := identitytest.New(t, 1)
 		core := cluster.Core(0)
-		healthy := subscribe.Handler{Source: paced{core.StreamSigner(), 1}, Stale: func() bool { return false }}
+		healthy := subscriptions.Handler{Source: paced{core.StreamSigner(), 1}, Stale: func() bool { return false }}
 		remote, ways := remoteOf(t, cluster, core, healthy, healthy, healthy)
 		ways[0].hang(time.Minute)
 		ways[1].hang(time.Minute)

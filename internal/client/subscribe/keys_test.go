@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -63,7 +64,7 @@ func TestAReceiverCannotHideACommandFromAReaderOfItsKey(t *testing.T) {
 			}
 			defer n.Close()
 			source := listed{outline, &piece(2, "east").Signed}
-			subscribe.Handler{Source: source, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
+			subscriptions.Handler{Source: source, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
 			n.Serve()
 			subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{
 				Credentials: cluster.File(identity.Client, "app"), Addresses: []string{n.Address()},

@@ -22,6 +22,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -70,7 +71,7 @@ func (c *thinCursor) Close() {
 }
 
 // serve returns a JSON caller of a handler, which checks no signature.
-func serve(t *testing.T, handler subscribe.Handler) tidewaterv1connect.SubscribeServiceClient {
+func serve(t *testing.T, handler subscriptions.Handler) tidewaterv1connect.SubscribeServiceClient {
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // for what is still on the line
 	cluster, way := identitytest.New(t, 1), &line{bitsPerSecond: 1e9, arrivals: make(chan net.Conn, 16)}
 	n, err := node.New(node.Config{Credentials: cluster.Core(0), Network: way})
@@ -87,7 +88,7 @@ func serve(t *testing.T, handler subscribe.Handler) tidewaterv1connect.Subscribe
 
 func TestAStreamThatResumesWithAProofGetsItsOwnCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		api := serve(t, subscribe.Handler{Source: &thinDepot{fetch: 3 * time.Second}}) // Keepalives go out during the search.
+		api := serve(t, subscriptions.Handler{Source: &thinDepot{fetch: 3 * time.Second}}) // Keepalives go out during the search.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		from := &v1.SubscribeRequest{FromIndex: 5, Epoch: 20, Proof: history.Proof{Proof: numbered(4).Proof()}.Text()}

@@ -26,6 +26,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -128,12 +129,12 @@ func (p paced) Block(_ context.Context, at subscribe.Position) (*stream.Signed, 
 
 // overLines subscribes to two nodes, a:1 and b:1, and returns a function that waits for the next command.
 func overLines(t *testing.T, bitsPerSecond, commandBytes int) (network lines, next func(within time.Duration)) {
-	return overSource(t, bitsPerSecond, func(signer *stream.Signer) subscribe.Handler {
-		return subscribe.Handler{Source: paced{signer, commandBytes}}
+	return overSource(t, bitsPerSecond, func(signer *stream.Signer) subscriptions.Handler {
+		return subscriptions.Handler{Source: paced{signer, commandBytes}}
 	})
 }
 
-func overSource(t *testing.T, bitsPerSecond int, serve func(*stream.Signer) subscribe.Handler) (network lines, next func(within time.Duration)) {
+func overSource(t *testing.T, bitsPerSecond int, serve func(*stream.Signer) subscriptions.Handler) (network lines, next func(within time.Duration)) {
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // for what is still on the lines
 	cluster, network := identitytest.New(t, 1), lines{}
 	core, app := cluster.Core(0), cluster.Credentials(identity.Client, "app")
@@ -209,9 +210,9 @@ func (o outage) Block(ctx context.Context, at subscribe.Position) (*stream.Signe
 func TestADeadNodeDoesNotDelayTheEndOfAnOutage(t *testing.T) {
 	for lasts := 20 * time.Second; lasts < 35*time.Second; lasts += 1700 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
-			network, next := overSource(t, 1e8, func(signer *stream.Signer) subscribe.Handler {
+			network, next := overSource(t, 1e8, func(signer *stream.Signer) subscriptions.Handler {
 				source := outage{paced{signer, 1}, time.Now().Add(lasts)}
-				return subscribe.Handler{Source: source, Stale: source.stale}
+				return subscriptions.Handler{Source: source, Stale: source.stale}
 			})
 			network["b:1"].hang(time.Minute)
 			next(lasts + stream.DeliveryDeadline)

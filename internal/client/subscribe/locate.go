@@ -7,16 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/history"
-	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
-
-// locateWait frees the calls of a caller that set no deadline.
-const locateWait = 30 * stream.DeliveryDeadline
 
 // Locate returns the index of the first command whose time is not before since, or else end. All before end must
 // exist. It bisects by reading blocks, so it trusts a source no further than a subscription does.
@@ -119,20 +112,4 @@ func firstHead(ctx context.Context, source Source, at Position, willDo func(stre
 			return stream.Signed{Epoch: run.Epoch, Block: stream.Block{Header: run.Header}}, nil
 		}
 	}
-}
-
-// Locate finds the first index since a time.
-func (h Handler) Locate(
-	ctx context.Context, req *connect.Request[v1.LocateRequest],
-) (*connect.Response[v1.LocateResponse], error) {
-	if !req.Msg.GetSince().IsValid() {
-		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("give since, as a time"))
-	}
-	ctx, cancel := context.WithTimeout(ctx, locateWait)
-	defer cancel()
-	index, err := Locate(ctx, h.places.For(rpc.Caller(ctx).Name, h.Source), req.Msg.GetSince().AsTime(), h.End())
-	if err != nil {
-		return nil, ToConnect(err)
-	}
-	return connect.NewResponse(&v1.LocateResponse{Index: index}), nil
 }

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -45,7 +46,7 @@ func TestStalledSubscribersFitInAReceiversMemory(t *testing.T) {
 	}
 	defer n.Close()
 	source := counted{paced{core.StreamSigner(), stream.MaxCommandBytes}, new(atomic.Int64)}
-	subscribe.Handler{Source: source, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
+	subscriptions.Handler{Source: source, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
 	n.Serve()
 	client := transport.HTTPClientUntil(t.Context(), cluster.Credentials(identity.Client, "app"), nil, identity.Core)
 	client.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 16 << 10 // so that the memory is the node's

@@ -9,15 +9,15 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
-	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/history"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
 // serveThin serves a depot that knows of nine commands, and notices a stall as late as a relay can.
 func serveThin(t *testing.T, depot *thinDepot) tidewaterv1connect.SubscribeServiceClient {
 	began := time.Now()
-	return serve(t, subscribe.Handler{
+	return serve(t, subscriptions.Handler{
 		Source: depot, End: func() uint64 { return 10 },
 		Stalled: func(uint64) bool { return time.Since(began) > stream.DeliveryDeadline*5/4 },
 	})
@@ -59,7 +59,7 @@ func TestAPollerThatPausesGetsABlockThatOutlastsItsCalls(t *testing.T) {
 		}
 
 		readPage(t, api, request)
-		if time.Sleep(subscribe.PollerPause + time.Second); depot.open.Load() != 0 {
+		if time.Sleep(subscriptions.PollerPause + time.Second); depot.open.Load() != 0 {
 			t.Errorf("a poller that has left keeps %d cursors", depot.open.Load())
 		}
 	})
@@ -72,7 +72,7 @@ func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
 		for _, block := range source.blocks {
 			block.Epoch = stream.Epoch{Number: 70, Parent: 20, FirstIndex: 4}
 		}
-		api := serve(t, subscribe.Handler{Source: source, End: func() uint64 { return 4 }})
+		api := serve(t, subscriptions.Handler{Source: source, End: func() uint64 { return 4 }})
 		proof := history.Proof{Proof: source.blocks[2].Proof()}.Text()
 		page := readPage(t, api, &v1.ReadRequest{FromIndex: 4, Epoch: 20, Proof: proof})
 		if page.GetEpoch() != 70 || page.GetProof() != proof || page.GetStale() {
@@ -93,7 +93,7 @@ func TestAnEmptyPageGivesAnEpochToAPositionThatHasNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &rewritten{checks: true, now: 9}
 		source.set(past{0, []uint64{1, 2, 3}})
-		api := serve(t, subscribe.Handler{Source: source, End: func() uint64 { return 4 }})
+		api := serve(t, subscriptions.Handler{Source: source, End: func() uint64 { return 4 }})
 		if page := readPage(t, api, &v1.ReadRequest{FromIndex: 4}); page.GetEpoch() != 20 {
 			t.Errorf("got %v", page)
 		}

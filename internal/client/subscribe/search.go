@@ -82,8 +82,8 @@ func Check(ctx context.Context, source Source, at Position) error {
 	return err
 }
 
-// awaited returns the index whose block the subscription waits for.
-func (s *Subscription) awaited() uint64 {
+// Awaited returns the index whose block the subscription waits for.
+func (s *Subscription) Awaited() uint64 {
 	if s.search != nil && s.search.witness != nil {
 		return s.search.witness.at.Index
 	}

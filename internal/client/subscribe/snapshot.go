@@ -70,12 +70,8 @@ type Chunk struct {
 // Last reports whether the chunk completes its snapshot.
 func (p *Chunk) Last() bool { return p.Offset+int64(len(p.Data)) == p.Size }
 
-func (p *Chunk) proto() *v1.SnapshotChunk {
-	return &v1.SnapshotChunk{Snapshot: p.Proto(), Offset: uint64(p.Offset), Data: p.Data}
-}
-
-// readChunk returns a chunk once its signed header shows it to be the one wanted.
-func readChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chunk, *stream.Signed, error) {
+// ReadChunk returns a chunk once its signed header shows it to be the one wanted.
+func ReadChunk(ctx context.Context, cursor Cursor, s Snapshot, place int) (*Chunk, *stream.Signed, error) {
 	want := s.ChunkHeader(place)
 	block, err := cursor.Block(ctx, Position{Index: want.Number})
 	if err != nil {
@@ -294,7 +290,7 @@ func (l *loader) load(ctx context.Context, at *Position) (_ *Chunk, err error) {
 			remote.node = (remote.node + l.misses) % len(remote.nodes())
 		}
 	}
-	chunk, signed, err := readChunk(ctx, l.cursor, l.snapshot, l.place)
+	chunk, signed, err := ReadChunk(ctx, l.cursor, l.snapshot, l.place)
 	if isA[*TrimmedError](err) {
 		l.choosing, l.gapAt = true, time.Now()
 		l.misses++

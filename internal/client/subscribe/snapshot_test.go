@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -54,7 +55,7 @@ func TestAForgedSnapshotIsNeverRestored(t *testing.T) {
 					t.Fatal(err)
 				}
 				defer n.Close()
-				subscribe.Handler{Snapshots: snapshots, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
+				subscriptions.Handler{Snapshots: snapshots, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
 				n.Serve()
 				remote.URLs = append(remote.URLs, "https://"+n.Address())
 			}

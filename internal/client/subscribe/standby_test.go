@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -56,7 +57,7 @@ func TestACutOffStandbysLastEmptyBlockHidesNoTrim(t *testing.T) {
 				t.Fatal(err)
 			}
 			t.Cleanup(n.Close)
-			subscribe.Handler{Source: source, Stale: func() bool { return source.err == nil }, Evidence: evidence, Progress: progress.NewBoard()}.Mount(n)
+			subscriptions.Handler{Source: source, Stale: func() bool { return source.err == nil }, Evidence: evidence, Progress: progress.NewBoard()}.Mount(n)
 			n.Serve()
 			network[name+":1"], remote.URLs = l, append(remote.URLs, "https://"+name+":1")
 		}

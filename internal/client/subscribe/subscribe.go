@@ -1,5 +1,5 @@
 // Package subscribe reads the stream on behalf of applications: the rules that
-// every subscription keeps, the network API's handlers, and their client.
+// every subscription keeps, and the caller of the network API.
 package subscribe
 
 import (
@@ -158,8 +158,8 @@ func (s *Subscription) Select(keys stream.Prefixes) {
 	}
 }
 
-// release ends the use of the last run.
-func (s *Subscription) release() {
+// Release ends the use of the last run.
+func (s *Subscription) Release() {
 	if cursor, ok := s.bare.(Lender); ok {
 		cursor.Release()
 	}
@@ -265,3 +265,6 @@ func (r Run) Commands(yield func(uint64, stream.Command) bool) {
 		}
 	}
 }
+
+// TimeLayout is RFC 3339 for a time in UTC, with a fixed width so that times sort as text.
+const TimeLayout = "2006-01-02T15:04:05.000000Z"

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/server/relay/relaytest"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -42,7 +43,7 @@ func fixedNodes(t *testing.T, cluster *identitytest.Cluster, core *identity.Cred
 			t.Fatal(err)
 		}
 		t.Cleanup(n.Close)
-		subscribe.Handler{Source: fixed{block}, Progress: progress.NewBoard()}.Mount(n)
+		subscriptions.Handler{Source: fixed{block}, Progress: progress.NewBoard()}.Mount(n)
 		n.Serve()
 		remote.URLs = append(remote.URLs, "https://"+n.Address())
 	}

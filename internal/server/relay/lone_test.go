@@ -14,12 +14,12 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/base/vfs"
-	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -61,7 +61,7 @@ func TestASubscriberWithOneAddressTrustsAThiefOnlyUntilTheCertificateEnds(t *tes
 			t.Fatal(err)
 		}
 		defer thief.Close()
-		subscribe.Handler{Source: liar{}, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(thief)
+		subscriptions.Handler{Source: liar{}, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(thief)
 		thief.Serve()
 
 		log := make(logged, 64)
@@ -83,7 +83,7 @@ func TestASubscriberWithOneAddressLearnsThatItsNodeIsRevoked(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer stolen.Close()
-		subscribe.Handler{
+		subscriptions.Handler{
 			Source: liar{}, Stale: func() bool { return false }, Progress: progress.NewBoard(),
 			References: func() []string { return f.Addresses[1:] },
 		}.Mount(stolen)

@@ -19,7 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/gossip/spread"
 	"tidewater.example/tidewater/internal/network/quota"
@@ -30,6 +29,7 @@ import (
 	"tidewater.example/tidewater/internal/server/compressor"
 	"tidewater.example/tidewater/internal/server/relay/arena"
 	"tidewater.example/tidewater/internal/server/relay/spool"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -42,7 +42,7 @@ type Config struct {
 	Policy gossip.Policy
 	// History is a core's log, and nil on a receiver.
 	History History
-	// Cores and References are as in subscribe.Handler.
+	// Cores and References are as in subscriptions.Handler.
 	Cores, References func() []string
 	// Pacer, on a core, holds back what is sent to those who are behind.
 	Pacer *transport.Pacer
@@ -167,7 +167,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		config.Node.OnHistory(r.followHistory)
 	}
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
-	subscribe.Handler{
+	subscriptions.Handler{
 		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress,
 		Cores: config.Cores, References: config.References,
 		End: r.streamEnd, Evidence: r.evidence,

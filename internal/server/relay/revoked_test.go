@@ -14,6 +14,7 @@ import (
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -70,7 +71,7 @@ func (l liar) Block(ctx context.Context, _ subscribe.Position) (*stream.Signed, 
 
 func (f *fleet) stolenReceiver(source liar) (name, address string) {
 	n := f.neighbor()
-	subscribe.Handler{Source: source, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
+	subscriptions.Handler{Source: source, Stale: func() bool { return false }, Progress: progress.NewBoard()}.Mount(n)
 	n.Serve()
 	return n.Name(), n.Address()
 }

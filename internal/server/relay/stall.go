@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -69,7 +70,7 @@ func (r *Relay) judgeStalls(now time.Duration) (late uint64) {
 			c.wake.Raise()
 		}
 	}
-	maps.DeleteFunc(r.stalls, func(_ uint64, s *stall) bool { return s.hopeless || now-s.seenAt > subscribe.PollerPause })
+	maps.DeleteFunc(r.stalls, func(_ uint64, s *stall) bool { return s.hopeless || now-s.seenAt > subscriptions.PollerPause })
 	return late
 }
 

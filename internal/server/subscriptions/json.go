@@ -1,4 +1,4 @@
-package subscribe
+package subscriptions
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/rpc"
 )
 
@@ -50,14 +51,11 @@ type jsonCommand struct {
 	Sender    string `json:"sender,omitempty"`
 }
 
-// TimeLayout is RFC 3339 for a time in UTC, with a fixed width so that times sort as text.
-const TimeLayout = "2006-01-02T15:04:05.000000Z"
-
 func jsonTime(t *timestamppb.Timestamp) string {
 	if t == nil {
 		return ""
 	}
-	return t.AsTime().Format(TimeLayout)
+	return t.AsTime().Format(subscribe.TimeLayout)
 }
 
 func jsonCommands(commands []*v1.Command) []jsonCommand {

@@ -1,4 +1,5 @@
-package subscribe
+// Package subscriptions serves the stream to readers on the network.
+package subscriptions
 
 import (
 	"bytes"
@@ -12,6 +13,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/rpc"
@@ -31,8 +33,8 @@ const (
 
 // Handler serves SubscribeService.
 type Handler struct {
-	Source    Source
-	Snapshots Snapshots
+	Source    subscribe.Source
+	Snapshots subscribe.Snapshots
 	// Stale reports whether the node has lost touch with the cores.
 	Stale func() bool
 	// Stalled reports whether the command at an index exists, and is overdue. It may be nil.
@@ -49,7 +51,7 @@ type Handler struct {
 	Evidence func(verdict error) stream.Tick
 
 	credentials *identity.Credentials
-	places      Places
+	places      subscribe.Places
 	parking     *parking
 	wanted      *node.Wanted
 }
@@ -57,7 +59,7 @@ type Handler struct {
 // Mount serves the API on a node, to every role that may read commands.
 func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1<<10 + 2*stream.MaxPrefixes*stream.MaxKeyBytes
-	h.credentials, h.places, h.wanted = n.Credentials(), NewPlaces(), n.Wanted()
+	h.credentials, h.places, h.wanted = n.Credentials(), subscribe.NewPlaces(), n.Wanted()
 	h.parking = &parking{parked: map[poll]parked{}}
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
@@ -88,12 +90,12 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 	}
 	for {
 		if req.Msg.GetSubscriber() == nil { // it does not report, so what was sent has to count
-			subscription.Applied(subscription.at.Index)
+			subscription.Applied(subscription.At().Index)
 		}
 		if err := f.step(ctx); err != nil {
 			return err
 		}
-		subscription.release()
+		subscription.Release()
 		if f.outlet.spills() {
 			f.page.commands = nil
 		}
@@ -104,9 +106,9 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 }
 
 // doubt says whether a subscription that has got nothing may be missing commands.
-func (h Handler) doubt(s *Subscription) (stale, stalled bool) {
-	stalled = h.Stalled != nil && h.Stalled(s.awaited())
-	return stalled || h.Stale() || s.loader.isUninformed(), stalled
+func (h Handler) doubt(s *subscribe.Subscription) (stale, stalled bool) {
+	stalled = h.Stalled != nil && h.Stalled(s.Awaited())
+	return stalled || h.Stale() || s.Uninformed(), stalled
 }
 
 // timestamp returns nil for no time.
@@ -126,10 +128,10 @@ type page struct {
 	time      *timestamppb.Timestamp
 	leaseTime uint64
 	restores  uint64
-	senders   Senders
+	senders   subscribe.Senders
 }
 
-func (p *page) setTimes(run Run) {
+func (p *page) setTimes(run subscribe.Run) {
 	p.time, p.leaseTime, p.restores = timestamp(run.Time), uint64(run.Lease.Time), run.Restores
 }
 
@@ -146,7 +148,7 @@ func (p *page) add(index uint64, e stream.Command) {
 }
 
 // keep adds copies of a run's commands until the page is full, and returns the index to go on from.
-func (p *page) keep(run Run) (next uint64) {
+func (p *page) keep(run subscribe.Run) (next uint64) {
 	for index, e := range run.Commands {
 		e.Data = bytes.Clone(e.Data) // the block is only lent
 		p.add(index, e)
@@ -178,7 +180,7 @@ func (p *page) reset() {
 
 // readPage waits up to stream.DeliveryDeadline for a first command, and adds those that
 // follow without a pause. Once it has skipped one of another key, it waits for skipsEvery at most.
-func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadRequest], subscription *Subscription,
+func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadRequest], subscription *subscribe.Subscription,
 ) (*connect.Response[v1.ReadResponse], error) {
 	call, err := h.track(ctx, subscription, req.Msg.GetSubscriber())
 	if err != nil {
@@ -190,7 +192,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 	}
 	// The caller gives these next, also after an empty page, and without them would accept any history.
 	res := &v1.ReadResponse{Epoch: req.Msg.GetEpoch(), Proof: req.Msg.GetProof()}
-	first := subscription.at.Index
+	first := subscription.At().Index
 	next := first
 	wait, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline)
 	defer cancel()
@@ -200,18 +202,18 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			run, err = h.nextOrDoubt(ctx, subscription, next > first, res)
 		}
 		if err != nil && len(p.commands) == 0 && !errors.Is(err, context.DeadlineExceeded) {
-			return nil, ToConnect(err)
+			return nil, subscribe.ToConnect(err)
 		}
 		if run.Chunk != nil && len(p.commands) == 0 {
 			call.Answered()
 			outletOf(ctx).hold(len(run.Chunk.Data))
-			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: run.Chunk.kept()}), nil
+			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: keptChunk(run.Chunk)}), nil
 		}
 		if err != nil || run.Chunk != nil || (len(p.commands) > 0 && res.Epoch != presentEpoch(run)) {
 			break
 		}
 		p.setTimes(run)
-		subscription.tellPosition(res, run)
+		tellPosition(subscription, res, run)
 		if run.Count == 0 {
 			continue
 		}
@@ -232,7 +234,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 		call.Answered()
 		call.Told(res.GetStale())
 	}
-	if len(subscription.keys) > 0 {
+	if len(subscription.Keys()) > 0 {
 		res.NextIndex = next
 	}
 	outletOf(ctx).hold(p.bytes)
@@ -243,9 +245,9 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 
 // tellPosition gives a page the epoch and the proof after a run. If no proof can vouch for the caller's
 // commands, its epoch is safest as it is: more backups recall that. But any is safer than none.
-func (s *Subscription) tellPosition(page *v1.ReadResponse, run Run) {
+func tellPosition(s *subscribe.Subscription, page *v1.ReadResponse, run subscribe.Run) {
 	page.CurrentEpoch = 0
-	if run.Count > 0 || s.proved || run.From == 1 || page.Epoch == 0 {
+	if run.Count > 0 || s.Proved() || run.From == 1 || page.Epoch == 0 {
 		page.Epoch, page.Proof = run.EpochNumber(), run.Proof
 	}
 	if epoch := presentEpoch(run); epoch != page.Epoch {
@@ -254,19 +256,21 @@ func (s *Subscription) tellPosition(page *v1.ReadResponse, run Run) {
 }
 
 // presentEpoch returns that of a read index, if the history ends with a run.
-func presentEpoch(run Run) uint64 { return history.Of(run.Signed).PresentEpoch(run.NextIndex()) }
+func presentEpoch(run subscribe.Run) uint64 {
+	return history.Of(run.Signed).PresentEpoch(run.NextIndex())
+}
 
 // nextOrDoubt follows a wait that has left a page empty. Unless the page has moved across other keys, it would say that
 // the stream is idle. So while the node owes the reader something, the call goes on until that comes or the page can say why not.
-func (h Handler) nextOrDoubt(ctx context.Context, s *Subscription, moved bool, page *v1.ReadResponse) (Run, error) {
+func (h Handler) nextOrDoubt(ctx context.Context, s *subscribe.Subscription, moved bool, page *v1.ReadResponse) (subscribe.Run, error) {
 	for {
 		page.Stale, page.Stalled = h.doubt(s)
-		owed := s.search != nil || s.loader.isChoosing() || !moved && s.at.Index < h.End()
-		if !page.Stale && (s.loader.isLoading() || owed && ctx.Err() != nil) {
+		owed := s.Preparing() || !moved && s.At().Index < h.End()
+		if !page.Stale && (s.Loading() || owed && ctx.Err() != nil) {
 			page.Stale, page.Stalled = true, true
 		}
 		if page.Stale || !owed {
-			return Run{}, context.DeadlineExceeded
+			return subscribe.Run{}, context.DeadlineExceeded
 		}
 		more, cancel := context.WithTimeout(ctx, skipsEvery)
 		run, err := s.Next(more)

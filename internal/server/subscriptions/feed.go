@@ -1,4 +1,4 @@
-package subscribe
+package subscriptions
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -23,7 +24,7 @@ const (
 // feed is a node's end of one Subscribe call.
 type feed struct {
 	Handler
-	subscription *Subscription
+	subscription *subscribe.Subscription
 	call         *progress.Reader
 	out          *connect.ServerStream[v1.SubscribeResponse]
 	outlet       *outlet
@@ -44,7 +45,7 @@ type feed struct {
 // patience returns a context that ends when a response is due, or may have become so.
 func (f *feed) patience(ctx context.Context) (context.Context, context.CancelFunc) {
 	if f.skips == nil {
-		f.untold = f.subscription.at.Index
+		f.untold = f.subscription.At().Index
 		return context.WithTimeout(ctx, keepalive)
 	}
 	if f.gathering == nil {
@@ -90,16 +91,16 @@ func (f *feed) step(ctx context.Context) error {
 		if f.signed != nil {
 			return f.prove(err)
 		}
-		return ToConnect(err)
+		return subscribe.ToConnect(err)
 	case run.Chunk != nil:
 		return f.sendChunk(run.Chunk)
 	case f.signed == nil:
 		return f.sendCommands(run)
-	case run.IsOutline() || run.Lacks(run.keys):
+	case run.IsOutline() || run.Lacks(f.subscription.Keys()):
 		return f.addOutline(run.Signer, run.AppendOutline(nil))
-	case run.HasExcerpt(run.keys):
+	case run.HasExcerpt(f.subscription.Keys()):
 		f.outlet.hold(len(run.Body))
-		if err := f.addOutline(run.Signer, run.AppendExcerpt(nil, run.keys)); err != nil {
+		if err := f.addOutline(run.Signer, run.AppendExcerpt(nil, f.subscription.Keys())); err != nil {
 			return err
 		}
 		return f.sendSkips()
@@ -142,22 +143,22 @@ func (f *feed) addOutline(signer stream.SignerID, outline []byte) (err error) {
 	return err
 }
 
-func (f *feed) sendChunk(chunk *Chunk) error {
+func (f *feed) sendChunk(chunk *subscribe.Chunk) error {
 	f.outlet.hold(len(chunk.Data))
 	if err := f.sendSkips(); err != nil {
 		return err
 	}
-	return f.out.Send(&v1.SubscribeResponse{Epoch: chunk.Epoch, Proof: chunk.Proof, SnapshotChunk: chunk.proto()})
+	return f.out.Send(&v1.SubscribeResponse{Epoch: chunk.Epoch, Proof: chunk.Proof, SnapshotChunk: chunkProto(chunk)})
 }
 
-func (f *feed) sendCommands(run Run) error {
+func (f *feed) sendCommands(run subscribe.Run) error {
 	p := &f.page
 	p.setTimes(run)
 	response := func(next uint64) *v1.SubscribeResponse {
 		r := &v1.SubscribeResponse{
 			Epoch: run.EpochNumber(), Proof: run.Proof, Commands: p.commands, Time: p.time, LeaseTimeUs: p.leaseTime,
 		}
-		if len(run.keys) > 0 {
+		if len(f.subscription.Keys()) > 0 {
 			r.NextIndex = next
 		}
 		return r

@@ -1,4 +1,4 @@
-package subscribe
+package subscriptions
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/loan"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -65,7 +66,7 @@ func (a *addresses) news() []string {
 func (s *signedSender) newWarrant(signer stream.SignerID) ([]byte, error) {
 	warrant, err := s.credentials.Warrant(signer)
 	if err != nil {
-		return nil, ToConnect(err)
+		return nil, subscribe.ToConnect(err)
 	}
 	if slices.Contains(s.introduced, signer) {
 		return nil, nil

@@ -1,4 +1,4 @@
-package subscribe
+package subscriptions
 
 import (
 	"bytes"

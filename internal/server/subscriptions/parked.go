@@ -1,4 +1,4 @@
-package subscribe
+package subscriptions
 
 // On a thin line a block, or the search for a proof, takes longer than one Read. So a Read whose page is
 // stale leaves its subscription parked, and the same request goes on with it.
@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -28,7 +29,7 @@ type parking struct {
 type poll struct{ holder, request string }
 
 type parked struct {
-	subscription *Subscription
+	subscription *subscribe.Subscription
 	expiry       *time.Timer
 }
 
@@ -37,7 +38,7 @@ func pollOf(ctx context.Context, request *v1.ReadRequest) poll {
 }
 
 // take returns nil if no subscription is parked for a request.
-func (p *parking) take(key poll) *Subscription {
+func (p *parking) take(key poll) *subscribe.Subscription {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	found, is := p.parked[key]
@@ -49,10 +50,8 @@ func (p *parking) take(key poll) *Subscription {
 }
 
 // park takes over a subscription that has handed out nothing for its request.
-func (p *parking) park(key poll, s *Subscription) {
-	s.tracker.Close()
-	s.tracker, s.time, s.leaseTime = untracked{}, 0, 0
-	s.release()
+func (p *parking) park(key poll, s *subscribe.Subscription) {
+	s.Pause()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if _, taken := p.parked[key]; taken {
@@ -76,9 +75,9 @@ func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest])
 			return nil, err
 		}
 	}
-	first := subscription.at.Index
+	first := subscription.At().Index
 	res, err := h.readPage(ctx, req, subscription)
-	if err == nil && res.Msg.GetStale() && subscription.at.Index == first {
+	if err == nil && res.Msg.GetStale() && subscription.At().Index == first {
 		h.parking.park(key, subscription)
 	} else {
 		subscription.Close()

@@ -1,4 +1,4 @@
-package subscribe
+package subscriptions
 
 // A send to a reader that has stopped reading pins its block, and two or three copies of it. A node lets
 // a few such sends wait in memory. Further ones go to a temporary file, and from there to the reader in
