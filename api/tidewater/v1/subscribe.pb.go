@@ -753,7 +753,8 @@ type ReportRequest struct {
 	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// The epoch of the command before it. Without it, status cannot tell that a restore has undone that command.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// It is ignored. Programs for v0.5.0 send it.
+	// For a worker without an id that reads at another node: its prefixes, or one empty prefix for all keys.
+	// Without them, it is taken to read those of its last process.
 	Keys []string `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Set in a process's last report. Without it, one that reads at another node counts as running for 5 s more.
 	Last          bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`

@@ -48,16 +48,23 @@ func Applies(ctx context.Context) stream.Prefixes {
 // ShowOn shows a new subscription to a node of this process on that node's board.
 // If it reads all keys, it may say that it applies only some.
 func (s *Subscription) ShowOn(board *progress.Board, who progress.Subscriber, applies stream.Prefixes) (*progress.Reader, error) {
-	reader, err := board.Open(who, s.progressAt(s.at.Index))
+	reader, err := board.Open(who, s.progressAt(s.at.Index), s.worksOn(applies)...)
 	if err != nil {
 		return nil, err
 	}
-	if len(s.keys) > 0 {
-		applies = s.keys
-	}
-	reader.Select(applies)
 	s.tracker = reader
 	return reader, nil
+}
+
+// worksOn returns the prefixes of the keys that the application applies. The empty one stands for all.
+func (s *Subscription) worksOn(applies stream.Prefixes) []string {
+	switch {
+	case len(s.keys) > 0:
+		return s.keys
+	case len(applies) > 0:
+		return applies
+	}
+	return []string{""}
 }
 
 // Next waits for more commands, or a later time. The run may be used until the next call. After an error of ctx,
@@ -96,8 +103,10 @@ type reporter struct {
 	who    progress.Subscriber
 	// applies is as in ShowOn.
 	applies stream.Prefixes
-	began   time.Time
-	next    progress.Latest
+	// keys go with each report of a worker without an id, whose own node may never see it subscribe.
+	keys  []string
+	began time.Time
+	next  progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
 	// heard says that the preferred node has answered at all.
@@ -126,6 +135,8 @@ func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes
 	r := &reporter{remote: cursor.Remote, who: who, applies: applies, began: time.Now(), moved: wake.New(), stop: stop}
 	if who.Worker != "" {
 		r.replaced, r.replace = context.WithCancel(context.Background())
+	} else if who.Name != "" {
+		r.keys = s.worksOn(applies)
 	}
 	r.told = s.progressAt(s.at.Index)
 	r.next.Store(r.told)
@@ -163,7 +174,7 @@ func (r *reporter) report(ctx context.Context, place int) {
 	defer cancel()
 	next, who := r.next.Load(), r.at(place)
 	_, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
-		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next.Index, Epoch: next.Epoch, Last: r.closed}))
+		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next.Index, Epoch: next.Epoch, Keys: r.keys, Last: r.closed}))
 	r.heed(place, err) // Of any other failure of a node, the subscription itself tells.
 	if err == nil && place == 0 {
 		r.told = next

@@ -104,6 +104,8 @@ type Board struct {
 	// workers has them by name and id, and listed is how many of them are.
 	workers map[string]map[string]*worker
 	listed  int
+	// heardGuests is as in noteHeard.
+	heardGuests map[string]struct{}
 	// uninformed is as in SetUninformed.
 	uninformed bool
 	// known says when the node learned of each index, up to next.
@@ -119,7 +121,7 @@ type Board struct {
 func NewBoard() *Board {
 	return &Board{
 		started: time.Now(), claimed: wake.New(), changed: wake.New(),
-		readers: map[Subscriber]*Reader{}, workers: map[string]map[string]*worker{},
+		readers: map[Subscriber]*Reader{}, workers: map[string]map[string]*worker{}, heardGuests: map[string]struct{}{},
 	}
 }
 
@@ -153,12 +155,14 @@ func (b *Board) Restart() {
 	defer b.mu.Unlock()
 	b.known, b.next, b.inherited, b.streamStart = timeline{}, 0, 0, 0
 	for _, r := range b.readers {
-		r.backlog = timeline{}
+		r.backlog, r.trail.pageEnd, r.trail.furthest = timeline{}, 0, 0
 	}
 }
 
-// Open notes the start of a call by a subscriber who has applied all before a position. It fails with ErrReplaced.
-func (b *Board) Open(who Subscriber, next Position) (*Reader, error) {
+// Open notes the start of a call by a subscriber who has applied all before a position, and works on the keys
+// with some prefixes, or else on all. It fails with ErrReplaced.
+func (b *Board) Open(who Subscriber, next Position, prefixes ...string) (*Reader, error) {
+	keys := fewestPrefixes(prefixes)
 	now := b.lock()
 	defer b.mu.Unlock()
 	if who.Name == "" && who.Instance == 0 {
@@ -171,8 +175,10 @@ func (b *Board) Open(who Subscriber, next Position) (*Reader, error) {
 	}
 	r.replays = who.Name == "" && who.Holder != "" && b.isOld(now, next.Index)
 	r.open++
-	if r.open > 1 && who.ReadsFormat == 0 { // A program in Go draws an instance for each subscription.
-		r.overlap(now)
+	r.keys = keys
+	if r.picksInstance() {
+		r.trail.begin(now, next, r.open)
+		r.heedTrail()
 	}
 	// An instance that has reported in an earlier call will do so in this one.
 	r.reports = r.reports && who.Instance != 0
@@ -191,11 +197,8 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 	switch {
 	case who.isWorker():
 		err = b.worker(now, who.Name, who.Worker).admit(now, r)
-	case who.isStray():
-		w := b.worker(now, who.Name, who.strayID())
-		if !w.Released { // or else the call has been overtaken
-			err = w.admit(now, r)
-		}
+	case who.isStray() && !b.wasHeard(who.Name, who.strayID()): // or else the call has been overtaken
+		err = b.worker(now, who.Name, who.strayID()).admit(now, r)
 	}
 	if err != nil {
 		return nil, err
@@ -229,8 +232,10 @@ func (r *Reader) gotOnTime(index uint64, committedAt time.Duration) bool {
 
 // Report notes that a subscriber has applied all before a position, and whether it ends with that. It returns the
 // reader if that is stuck at a command whose age only the command's block can tell, which Date then takes.
+// Prefixes are as in Open, but without any it tells nothing of its keys.
 // It fails with ErrReplaced. Its cost does not depend on how many others read.
-func (b *Board) Report(who Subscriber, next Position, last bool) (undated *Reader, _ error) {
+func (b *Board) Report(who Subscriber, next Position, last bool, prefixes ...string) (undated *Reader, _ error) {
+	keys := fewestPrefixes(prefixes)
 	now := b.lock()
 	defer b.mu.Unlock()
 	b.release(now, who)
@@ -245,6 +250,13 @@ func (b *Board) Report(who Subscriber, next Position, last bool) (undated *Reade
 	stuck := was.Index == next.Index
 	if stuck {
 		next.Epoch = cmp.Or(next.Epoch, was.Epoch)
+	}
+	if len(prefixes) > 0 && r.keys == nil { // What it has asked for here counts for more.
+		r.keys = keys
+	}
+	if r.picksInstance() && who.Worker == "" {
+		r.trail.report(now, was, next, r.open)
+		r.heedTrail()
 	}
 	r.hear(now, next)
 	r.reports, r.left = true, last
@@ -332,7 +344,7 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 			doubted := b.uninformed
 			for r := range w.ownProcesses {
 				showReader(key, r)
-				doubted = doubted || r.isAmbiguous(now)
+				doubted = doubted || r.isAmbiguous(now) || w.lacksKeys(r)
 			}
 			if key == "" {
 				continue

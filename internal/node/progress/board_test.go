@@ -24,9 +24,9 @@ func run(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) { test(&rig{Board: NewBoard(), t: t}) })
 }
 
-func (r *rig) open(who Subscriber, next Position) *Reader {
+func (r *rig) open(who Subscriber, next Position, keys ...string) *Reader {
 	r.t.Helper()
-	reader, err := r.Open(who, next)
+	reader, err := r.Open(who, next, keys...)
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -18,11 +18,16 @@ func (w *worker) compareKeys(r *Reader) {
 	if w.id != "" || r.keys == nil || r != w.newest || slices.Equal(r.keys, w.keys) {
 		return
 	}
-	if !metadata.PostsOf("", w.keys).FilledBy(r.keys) {
+	if w.lacksKeys(r) {
 		w.share()
 	}
 	w.keys, w.declaredKeys = r.keys, declarable(w.Holder, r.keys)
 	w.board.claimed.Raise()
+}
+
+// lacksKeys reports whether a process has told keys that leave out some of the worker's.
+func (w *worker) lacksKeys(r *Reader) bool {
+	return r.keys != nil && !slices.Equal(r.keys, w.keys) && !metadata.PostsOf("", w.keys).FilledBy(r.keys)
 }
 
 // fewestPrefixes returns, in order, those that begin with no other. The empty one stands for all keys.

@@ -25,7 +25,7 @@ type Reader struct {
 	replace  context.CancelFunc
 	// startedAt is when its process began, if that has told its age.
 	startedAt time.Duration
-	// keys are those that its last call asked for, as fewestPrefixes returns them. They are nil if it has only reported.
+	// keys are the last that it has told, as fewestPrefixes returns them. They are nil if it has told none.
 	keys []string
 	// open counts its calls in progress, and heardAt is when it last showed life.
 	open    int
@@ -34,8 +34,8 @@ type Reader struct {
 	reports, unresponsive bool
 	// answered says that its call ends with a page, after which it will call again. left says that it has ended otherwise.
 	answered, left bool
-	// ambiguousUntil is some time after it began a call beside another, which it has kept doing since ambiguousFrom.
-	ambiguousFrom, ambiguousUntil time.Duration
+	// trail is kept only if it picks its own instance. With an id, it gets no positions: those are one worker's in any case.
+	trail trail
 	// works says that it has been served here, and noted that its worker knows that.
 	works, noted bool
 	// looksUntil is some time after it was told that the node is cut off.
@@ -101,17 +101,6 @@ func (r *Reader) serve(now time.Duration) {
 	}
 }
 
-// Select says which keys the call that Open began asks for.
-func (r *Reader) Select(keys stream.Prefixes) {
-	fewest := fewestPrefixes(keys)
-	r.board.lock()
-	defer r.board.mu.Unlock()
-	r.keys = fewest
-	if r.worker != nil && r.noted {
-		r.worker.compareKeys(r)
-	}
-}
-
 // hear takes a call or a report, with the position that it gives.
 func (r *Reader) hear(now time.Duration, next Position) {
 	was := r.applied.Load()
@@ -124,11 +113,14 @@ func (r *Reader) hear(now time.Duration, next Position) {
 // Replaced returns a context that ends when a later process gives the worker's id, or nil if there is no id.
 func (r *Reader) Replaced() context.Context { return r.replaced }
 
-// Answered says that a caller who still waits gets a page.
-func (r *Reader) Answered() {
+// Answered says that a caller who still waits gets a page that ends before an index, or 0 for a piece of a snapshot.
+func (r *Reader) Answered(end uint64) {
 	r.board.lock()
 	defer r.board.mu.Unlock()
 	r.answered = true
+	if r.who.Worker == "" {
+		r.trail.page(end)
+	}
 }
 
 // Date takes the header of a block that the subscriber has got from elsewhere.
@@ -164,8 +156,9 @@ func (r *Reader) Close() {
 	if r.worker != nil && !r.isInside() && !r.answered {
 		r.worker.noteEnd(now, r)
 	}
-	if r.worker != nil && r.isTwo(now) {
-		r.worker.share()
+	if r.picksInstance() {
+		r.trail.end(now, r.open, r.answered, r.who.Instance != 0)
+		r.heedTrail()
 	}
 	r.open--
 	r.left = r.left || (r.open == 0 && !r.answered)
@@ -214,29 +207,21 @@ func (r *Reader) showsLife(now time.Duration) bool {
 	return r.runs(now) && (!r.reports || now-r.heardAt < MissedAfter)
 }
 
+// picksInstance reports whether several processes may give its instance. A program in Go draws one for each subscription.
+func (r *Reader) picksInstance() bool { return r.who.ReadsFormat == 0 && !r.isInside() }
+
 // isAmbiguous reports whether its words may be those of two processes that give one instance, or none.
 func (r *Reader) isAmbiguous(now time.Duration) bool {
-	return now < r.ambiguousUntil || (r.who.Instance == 0 && r.open > 1)
+	sideBySide := r.open > 1 && r.who.Worker == ""
+	return r.picksInstance() && (sideBySide || now < r.trail.overlapUntil)
 }
 
-// overlap notes the start of a call beside another.
-func (r *Reader) overlap(now time.Duration) {
-	if now >= r.ambiguousUntil {
-		r.ambiguousFrom = now
+// heedTrail shares its worker if the last call has shown two processes. After a retirement that takes new evidence.
+func (r *Reader) heedTrail() {
+	if r.trail.two && r.worker != nil {
+		r.worker.share()
 	}
-	r.ambiguousUntil = now + MissedAfter
-}
-
-// isTwo reports whether the end of a call shows that an ambiguity is more than one process that tried again.
-// Either pages have long overlapped, or a call without an instance has run for a while beside another.
-func (r *Reader) isTwo(now time.Duration) bool {
-	switch {
-	case r.open < 2 || !r.isAmbiguous(now):
-		return false
-	case r.answered:
-		return now-r.ambiguousFrom > MissedAfter
-	}
-	return r.who.Instance == 0 && now-(r.ambiguousUntil-MissedAfter) > MissedAfter
+	r.trail.two = false
 }
 
 // isInside reports whether it reads in the node's own process.

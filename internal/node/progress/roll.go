@@ -5,6 +5,8 @@ package progress
 import (
 	"strings"
 	"time"
+
+	"tidewater.example/tidewater/internal/consensus/metadata"
 )
 
 // Roll is what outlasts a node's process of a worker.
@@ -65,6 +67,9 @@ func (b *Board) Recall(key string, roll Roll) {
 	w.Processes = max(w.Processes, roll.Processes)
 	if roll.Held {
 		w.assign(now, roll.Holder)
+	}
+	if metadata.IsStray(id) && (roll.Released || b.wasHeard(name, id)) {
+		w.release(now)
 	}
 	if w.Roll != was {
 		b.changed.Raise()

@@ -28,9 +28,13 @@ func (b *Board) Standing(name string) *v1.Standing {
 		}
 		before := len(places)
 		for r := range w.ownProcesses {
-			places = append(places, place{r.withEpoch(r.applied.Load()), !r.showsLife(now)})
+			at := r.trail.lowest(now, r.applied.Load())
+			places = append(places, place{r.withEpoch(at), !r.showsLife(now)})
 			s.Present = s.GetPresent() || r.showsLife(now)
-			s.Anonymous = s.GetAnonymous() || r.isAmbiguous(now)
+			s.Anonymous = s.GetAnonymous() || r.isAmbiguous(now) || w.lacksKeys(r)
+			if w.id == "" && w.keys == nil && r.keys != nil { // It has yet to be served, and only the roster has the worker's.
+				s.Keys = declarable(w.Holder, r.keys)
+			}
 		}
 		if len(places) == before {
 			places = append(places, place{gone: true})

@@ -12,6 +12,8 @@ import (
 	"tidewater.example/tidewater/internal/consensus/metadata"
 )
 
+const maxHeardGuests = 4096
+
 func (who Subscriber) isStray() bool { return who.Name != "" && who.Guest && who.Unheard }
 
 // strayID returns the id that a guest has at its standby. Its own id may be in use there, or at another stray's depot.
@@ -21,23 +23,47 @@ func (who Subscriber) strayID() string {
 	return fmt.Sprintf("%s%016x", metadata.StrayMark, sum.Sum64())
 }
 
-// release stops missing a guest that its own node has answered. The record stays until the roster has retired it.
+// release takes a guest's word that its own node has answered it.
 func (b *Board) release(now time.Duration, who Subscriber) {
-	if !who.Guest || who.Unheard {
+	if who.Name == "" || !who.Guest || who.Unheard {
 		return
 	}
-	w := b.workers[who.Name][who.strayID()]
-	if w == nil || w.Released {
+	id := who.strayID()
+	b.noteHeard(who.Name, id)
+	if w := b.workers[who.Name][id]; w != nil {
+		w.release(now)
+	}
+}
+
+// noteHeard keeps that word. The guest gives it only once, and the board may learn of the stray later:
+// from a call that was overtaken, or from the roster after a restart. To forget one only errs towards no.
+func (b *Board) noteHeard(name, id string) {
+	if !b.wasHeard(name, id) && len(b.heardGuests) >= maxHeardGuests {
+		clear(b.heardGuests)
+	}
+	b.heardGuests[name+"/"+id] = struct{}{}
+}
+
+// wasHeard reports whether a guest has given that word.
+func (b *Board) wasHeard(name, id string) bool {
+	_, heard := b.heardGuests[name+"/"+id]
+	w := b.workers[name][id]
+	return heard || (w != nil && w.Released)
+}
+
+// release stops missing a stray. The record stays until the roster has retired it.
+func (w *worker) release(now time.Duration) {
+	if w.Released {
 		return
 	}
 	for r := range w.processes {
 		r.worker = nil
 		if r.open == 0 {
-			b.drop(r)
+			w.board.drop(r)
 		}
 	}
 	clear(w.processes)
 	w.Released = true
 	w.sweep(now)
-	b.announce()
+	w.board.announce()
 }

@@ -167,7 +167,7 @@ func (w *worker) hear(now time.Duration, r *Reader) {
 		w.board.announce()
 	}
 	// A program in Go says when it is another node's worker. One in JSON may only look for a node that is not cut off.
-	if !r.works && !r.isInside() && r.who.ReadsFormat == 0 {
+	if !r.works && r.picksInstance() {
 		return
 	}
 	if w.showsSharing(now, r) {
@@ -175,9 +175,9 @@ func (w *worker) hear(now time.Duration, r *Reader) {
 	}
 	if !r.noted {
 		r.noted, w.newest, w.newestAt = true, r, now
-		w.compareKeys(r)
 		w.board.claimed.Raise() // The roster may lack the holder until a report has a position.
 	}
+	w.compareKeys(r)
 }
 
 // noteEnd takes the end of a call that has got no page.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,7 +112,7 @@ func TestAPageThatGoesToAnEndedProcessSharesNothing(t *testing.T) {
 		take(first, 1)
 		take(r.open(Subscriber{Name: "app", Holder: "ada", Instance: 2}, Position{Index: 1}), 1)
 		time.Sleep(2 * time.Second) // A proxy keeps the call open.
-		first.Answered()
+		first.Answered(2)
 		first.Close()
 		if roll := r.Rolls()["app"]; roll.Shared() {
 			t.Errorf("the roll is %+v", roll)
@@ -158,14 +159,31 @@ func TestAWorkerWithoutAnIDMayGainKeysButLoseNone(t *testing.T) {
 	} {
 		run(t, func(r *rig) {
 			for i, keys := range []stream.Prefixes{c.first, c.second} {
-				call := r.open(Subscriber{Name: "app", Worker: c.id, Holder: "ada", Instance: uint64(i + 1)}, Position{Index: 1})
-				call.Select(keys)
+				call := r.open(Subscriber{Name: "app", Worker: c.id, Holder: "ada", Instance: uint64(i + 1)}, Position{Index: 1}, keys...)
 				take(call, 1)
 				call.Close()
 				time.Sleep(time.Minute)
 			}
 			if s := r.Standing("app"); (s.GetProcesses() > 1) != c.shared {
 				t.Errorf("%+v: the standing is %v", c, s)
+			}
+		})
+	}
+}
+
+func TestAProcessThatIsNotServedYetSpeaksForNoOtherKeys(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		run(t, func(r *rig) {
+			west := r.open(Subscriber{Name: "app", Holder: "ada", Instance: 1}, Position{Index: 1}, "west/")
+			take(west, 1)
+			west.Close()
+			if restarts {
+				r.Board = NewBoard()
+			}
+			r.open(Subscriber{Name: "app", Holder: "ada", Instance: 2}, Position{Index: 9}, "east/")
+			s := r.Standing("app")
+			if coreCanTell := slices.Equal(s.GetKeys(), []string{"east/"}); !s.GetAnonymous() && !coreCanTell {
+				t.Errorf("after a restart %t, the standing is %v", restarts, s)
 			}
 		})
 	}

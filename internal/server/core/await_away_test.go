@@ -141,3 +141,26 @@ func TestAnEarlierRetirementForgetsNoLaterWorker(t *testing.T) {
 		c.wantAwait(client, arrival(1, ""), "[{depot unattended 0}]")
 	})
 }
+
+func TestAWorkerAtAStandbyStandsInForNoneOfOtherKeys(t *testing.T) {
+	for keys, want := range map[string]string{"west/": "yes at 1", "east/": "shared"} {
+		virtual.Run(t, keys, func(t *testing.T) {
+			c := newCluster(t, 3)
+			client, own := c.dial(), c.cores[0].Status().GetName()
+			west := c.startDispatcher(c.subscriber(c.addresses...).Keys("west/"))
+			time.Sleep(enrolment)
+			west.stop()
+			c.stop(0)
+			c.startDispatcher(c.subscriber(c.addresses...).Keys(keys))
+			time.Sleep(enrolment)
+			c.start(0) // It gets only reports, while the standby serves.
+			c.awaitReady(0)
+			time.Sleep(enrolment)
+			c.submit(client, 1, 10)
+			if want == "shared" {
+				want = "[{" + own + " shared"
+			}
+			c.wantAwait(client, arrival(1, ""), want)
+		})
+	}
+}

@@ -27,7 +27,8 @@ type manner struct {
 }
 
 var manners = map[string]manner{
-	"Read": {}, "curl": {redials: true}, "Subscribe": {streams: true}, "a copied instance": {instance: 73915},
+	"Read": {}, "curl": {redials: true}, "Subscribe": {streams: true},
+	"a copied instance": {instance: 73915}, "Subscribe under a copied instance": {instance: 73915, streams: true},
 }
 
 func (c *cluster) startWorker(depot *tidewater.Receiver, m manner) *dispatcher {

@@ -21,6 +21,7 @@ func (c *cluster) wrongYes(client *tidewater.Client, index uint64) error {
 	return nil
 }
 
+// The calls are those of a worker that restarts, which needs a yes: see journal 5200.
 func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfTheSameKeys(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
@@ -30,6 +31,20 @@ func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfTheSameKeys(t *testing.T) {
 		first.stop()
 		c.startDispatcher(depot.Keys("east/"))
 		c.submit(client, 1, 10)
+		knownbug.Always(t, "`await` can take two workers without ids for one", c.wrongYes(client, 1))
+	})
+}
+
+// The calls are those of TestAwaitCountsAWorkerThatAsksForAPageAgainOnce, which needs a yes.
+func TestAwaitMissesAWorkerThatDiesInItsFirstPageUnderAnothersInstance(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.submit(client, 1, 10)
+		time.Sleep(enrolment)
+		c.readAs(7, depot, 1)
+		c.startWorker(depot, manner{instance: 7})
+		time.Sleep(enrolment)
 		knownbug.Always(t, "`await` can take two workers without ids for one", c.wrongYes(client, 1))
 	})
 }
