@@ -187,12 +187,12 @@ class Reporter:
         self.answered, self.misses_stray = True, progress.subscriber.stray
         return response
 
-    def report(self, who: subscribe_pb2.Subscriber, at: Position) -> None:
+    def report(self, who: subscribe_pb2.Subscriber, keys: Sequence[str], at: Position) -> None:
         if self._last is not None and not self._last.cancel() and self._last.done():
             error = self._last.exception()
             if who.worker and isinstance(error, grpc.RpcError) and error.code() == grpc.StatusCode.ABORTED:
                 raise error  # a later process has the worker's id
-        progress = subscribe_pb2.ReportRequest(subscriber=who, next_index=at.index, epoch=at.epoch)
+        progress = subscribe_pb2.ReportRequest(subscriber=who, keys=keys or [""], next_index=at.index, epoch=at.epoch)
         self._last = self._thread.submit(self._send, progress)  # the next makes up for a failure
 
 
@@ -249,7 +249,7 @@ class Receivers(Nodes):
                         yield response.commands, at
                     for other, reporter in reporters.items():
                         if other in (node, self._own) or (reporter.misses_stray and reporters[self._own].answered):
-                            reporter.report(who(other), at)
+                            reporter.report(who(other), keys, at)
             except grpc.RpcError as error:
                 if error.code() not in PASSING or (worker and error.code() == grpc.StatusCode.ABORTED):
                     raise

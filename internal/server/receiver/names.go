@@ -19,7 +19,7 @@ const (
 	// does. A line may end early, or go on otherwise, as those of earlier releases do.
 	namesFile     = "subscriptions.txt"
 	receiverLabel = "receiver="
-	nameLine      = "%s workers=%d generation=%d held=%t holder=%q"
+	nameLine      = "%s workers=%d generation=%d held=%t holder=%q released=%t"
 )
 
 // loadNames has a board expect those that were saved, unless that was by another receiver or in another cluster.
@@ -31,7 +31,7 @@ func (s *seeds) loadNames(receiver string, board *progress.Board) {
 	for line := range strings.Lines(lines) {
 		var name string
 		var roll progress.Roll
-		_, _ = fmt.Sscanf(line, nameLine, &name, &roll.Processes, &roll.Generation, &roll.Held, &roll.Holder) // what it lacks is zero
+		_, _ = fmt.Sscanf(line, nameLine, &name, &roll.Processes, &roll.Generation, &roll.Held, &roll.Holder, &roll.Released) // what it lacks is zero
 		if owner, labeled := strings.CutPrefix(name, receiverLabel); labeled && owner != identity.FoldName(receiver) {
 			return
 		}
@@ -55,7 +55,7 @@ func (s *seeds) keepNames(ctx context.Context, receiver string, saved map[string
 		text := receiverLabel + identity.FoldName(receiver)
 		for _, name := range slices.Sorted(maps.Keys(rolls)) {
 			roll := rolls[name]
-			text += fmt.Sprintf("\n"+nameLine, name, roll.Processes, roll.Generation, roll.Held, roll.Holder)
+			text += fmt.Sprintf("\n"+nameLine, name, roll.Processes, roll.Generation, roll.Held, roll.Holder, roll.Released)
 		}
 		s.mu.Lock()
 		s.save(namesFile, []byte(text+clusterLabel+s.cluster+"\n"))

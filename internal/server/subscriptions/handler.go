@@ -205,7 +205,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			return nil, subscribe.ToConnect(err)
 		}
 		if run.Chunk != nil && len(p.commands) == 0 {
-			call.Answered()
+			call.Answered(0)
 			outletOf(ctx).hold(len(run.Chunk.Data))
 			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: keptChunk(run.Chunk)}), nil
 		}
@@ -231,7 +231,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 		}
 	}
 	if ctx.Err() == nil {
-		call.Answered()
+		call.Answered(next)
 		call.Told(res.GetStale())
 	}
 	if len(subscription.Keys()) > 0 {

@@ -55,8 +55,12 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 	if err != nil {
 		return nil, err
 	}
+	err = stream.Prefixes(req.Msg.GetKeys()).Check()
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	next := progress.Position{Index: max(req.Msg.GetNextIndex(), 1), Epoch: req.Msg.GetEpoch()}
-	undated, err := h.Progress.Report(who, next, req.Msg.GetLast())
+	undated, err := h.Progress.Report(who, next, req.Msg.GetLast(), req.Msg.GetKeys()...)
 	if err != nil {
 		return nil, subscribe.ToConnect(err)
 	}
