@@ -148,7 +148,7 @@ func (f *fleetRig) depot(name string, describe func(*v1.NodeStatus), seeds ...st
 	if seeds == nil {
 		seeds = f.addresses[:1]
 	}
-	reporter := fleet.StartReporter(n, seeds, board, func([]string) {})
+	reporter := fleet.StartReporter(n, n.Network(), seeds, board, func([]string) {})
 	n.Serve()
 	m := member{n, func() { reporter.Close(); n.Close() }, board}
 	f.t.Cleanup(m.stop)

@@ -45,8 +45,14 @@ func (m *Machine) tendErrand(r *reader) {
 
 // needsRunner reports a reader of the past, on a node that hears of the stream and reaches no source.
 func (m *Machine) needsRunner(r *reader) bool {
-	past := r.index < m.tick.NextIndex && r.number < r.until
-	return past && m.Now-m.freshAt < maxLag && !slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Source })
+	return m.inThePast(r) && m.Now-m.freshAt < maxLag && !slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Source })
+}
+
+func (m *Machine) inThePast(r *reader) bool { return r.index < m.tick.NextIndex && r.number < r.until }
+
+// ReadsThePast reports that a reader has yet to get a run, or a command that is older than the last tick.
+func (m *Machine) ReadsThePast() bool {
+	return slices.ContainsFunc(m.readers, m.inThePast) || slices.ContainsFunc(m.errands, m.inThePast)
 }
 
 // pickRunner returns a neighbor at random, and the former one only if there is no other. It may return nil.

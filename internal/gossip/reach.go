@@ -68,3 +68,16 @@ func (m *Machine) onCallBack(p *Peer) {
 func (m *Machine) callsBack(address string) bool {
 	return slices.ContainsFunc(m.Peers, func(p *Peer) bool { return p.Address == address && p.callBackAt > 0 && p.Reach != membership.Reached })
 }
+
+// DialedRelays returns the addresses at which the node has reached the receivers among its neighbors.
+func (m *Machine) DialedRelays() (addresses []string) {
+	for _, p := range m.Peers {
+		if !p.Source && p.Dialed != "" {
+			addresses = append(addresses, p.Dialed)
+		}
+	}
+	return addresses
+}
+
+// MayBeSource reports the address of a seed, or one that is said to be a source's.
+func (m *Machine) MayBeSource(address string) bool { return m.overlay.MayBeSource(address) }

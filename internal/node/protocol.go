@@ -26,12 +26,16 @@ const (
 	Gossip  Protocol = "tidewater-gossip/5"
 	Fleet   Protocol = "tidewater-fleet/5"  // receivers' reports
 	Submit  Protocol = "tidewater-submit/1" // the Go client's
+	Tunnel  Protocol = "tidewater-tunnel/1" // a caller's bytes, on their way to a core
 )
 
 // callers returns who may dial.
 func (p Protocol) callers() []identity.Role {
 	if p == Submit {
 		return []identity.Role{identity.Client, identity.Operator}
+	}
+	if p == Tunnel {
+		return identity.Roles()
 	}
 	return p.servers()
 }
@@ -40,6 +44,9 @@ func (p Protocol) callers() []identity.Role {
 func (p Protocol) servers() []identity.Role {
 	if p == Gossip || p == Fleet {
 		return []identity.Role{identity.Core, identity.Receiver}
+	}
+	if p == Tunnel {
+		return []identity.Role{identity.Receiver}
 	}
 	return []identity.Role{identity.Core}
 }
@@ -63,7 +70,9 @@ func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Co
 	defer context.AfterFunc(n.ctx, cancel)()
 	s, err := n.endpoint.Dial(ctx, addr, string(p), p.servers())
 	if err != nil {
-		n.dialEnded(addr, err)
+		if p != Tunnel { // A receiver of v0.5.0 has none, which is no fault.
+			n.dialEnded(addr, err)
+		}
 		return nil, err
 	}
 	n.renewals.KeepOwn()

@@ -44,12 +44,11 @@ func (a actions) Dial(address string) {
 	if a.closed {
 		return
 	}
-	asker := a.machine
+	asker, ctx := a.machine, a.dialContext(address)
 	a.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(a.life, 2*stream.DeliveryDeadline)
 		conn, err := a.config.Node.Dial(ctx, address, node.Gossip)
-		cancel()
 		if err == nil {
+			a.endOnceLevel(conn)
 			a.serve(conn, asker, address)
 			return
 		}

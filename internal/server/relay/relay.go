@@ -50,6 +50,8 @@ type Config struct {
 	Pacer *transport.Pacer
 	// BlockCompressor and HistoryCompressor compress what a core publishes, and what it reads for its neighbors. They may be nil.
 	BlockCompressor, HistoryCompressor *compressor.Compressor
+	// ToCores, unless nil, reaches cores that the node cannot dial itself.
+	ToCores transport.Network
 	// Spool is for a receiver.
 	Spool SpoolConfig
 	// FormerUplink is what Uplink returned before a restart, or 0.
