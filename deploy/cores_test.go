@@ -96,7 +96,7 @@ func (s *site) swapCore() {
 }
 
 func (s *site) refuseWithoutMajority() {
-	s.wantFailure(adminMachine, "tidewater cores remove west-1", "no live majority: 4 of 6 cores must vote, and without east-1, east-2, east-3 only 3 can")
+	s.wantFailure(adminMachine, "tidewater cores remove west-1", "no live majority: 4 of 6 cores must vote, and without east-1, east-2, central-1 only 3 can")
 	s.wantFailure(adminMachine, "tidewater cores remove west-9", "not among the cores")
 	s.wantFailure(adminMachine, "tidewater cores move west-1 west-1:7500", "still runs")
 	s.wantFailure(adminMachine, "tidewater cores move east-1 west-3:7400", "is the address of west-3")

@@ -56,7 +56,7 @@ func (s *site) wantFailure(machine, line, text string) {
 
 func (s *site) bringUp() {
 	s.follow(adminMachine,
-		"tidewater init --name keelhaul east-1 east-2 east-3 central-1 central-2 west-1 west-2",
+		"tidewater init --name keelhaul east-1 east-2 central-1 central-2 central-3 west-1 west-2",
 		"tidewater issue receiver depot --count 2500",
 		"tidewater issue client dispatcher",
 		"tidewater issue monitor prometheus")

@@ -28,7 +28,7 @@ import (
 const patience = 2 * time.Minute
 
 var (
-	cores  = []string{"east-1", "east-2", "east-3", "central-1", "central-2", "west-1", "west-2"}
+	cores  = []string{"east-1", "east-2", "central-1", "central-2", "central-3", "west-1", "west-2"}
 	depots = []string{"depot-0001", "depot-0042"}
 	nodes  = append(cores[:len(cores):len(cores)], depots...)
 )

@@ -18,3 +18,20 @@ func TestTheUnitsFilterKillsNoCoreOnAnotherArchitecture(t *testing.T) {
 		}
 	}
 }
+
+func TestThePackageWorksBehindFirewalls(t *testing.T) {
+	for file, lines := range map[string][]string{
+		"tidewater@.service": {"CapabilityBoundingSet=CAP_NET_BIND_SERVICE", "AmbientCapabilities=CAP_NET_BIND_SERVICE"},
+		"debian/sysctl.conf": {"net.ipv4.tcp_mtu_probing = 1"},
+	} {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, line := range lines {
+			if !regexp.MustCompile("(?m)^" + line + "$").Match(text) {
+				t.Errorf("%s lacks the line %s", file, line)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/hedge"
 	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/current"
@@ -20,21 +22,25 @@ import (
 	"tidewater.example/tidewater/internal/node/progress"
 )
 
+const (
+	// An address whose machine does not answer has nextCoreAfter to itself, and is given up after reachWithin.
+	nextCoreAfter, reachWithin = pollEvery / 2, 2 * pollEvery
+)
+
+var errNoCore = errors.New("a receiver has answered")
+
 // Reporter is a receiver's part: it keeps a connection to one core, and answers its polls.
 type Reporter struct {
 	node    *node.Node
 	board   *progress.Board
-	seeds   []string
+	network transport.Network
 	process uint64
 	started time.Time
 	room    roomGauge
 	vigil   *vigil
-	// cores has the cores' addresses, as last heard. Seeds may be few, or all receivers.
-	cores atomic.Pointer[[]string]
-	// learn is told of those that a core has from the log.
+	cores   coreBook
+	// learn is told of the addresses that a core has from the log.
 	learn func(cores []string)
-	// polledBy is the address at which a core last answered.
-	polledBy atomic.Pointer[string]
 	// Current asks the cores for read indexes.
 	Current *current.Client
 
@@ -42,14 +48,13 @@ type Reporter struct {
 	running sync.WaitGroup
 }
 
-// StartReporter reports a node's status until Close. Call it before the node serves. It
-// calls learn with the cores' addresses, once an operator has changed them.
-func StartReporter(n *node.Node, seeds []string, board *progress.Board, learn func(cores []string)) *Reporter {
+// StartReporter reports a node's status until Close. Call it before the node serves. It dials the cores
+// on the given network, and calls learn with their addresses, once an operator has changed them.
+func StartReporter(n *node.Node, network transport.Network, seeds []string, board *progress.Board, learn func(cores []string)) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Reporter{node: n, board: board, seeds: seeds, learn: learn, process: rand.Uint64(), started: time.Now(), stop: stop}
-	r.cores.Store(new([]string))
-	http := transport.HTTPClientUntil(ctx, n.Credentials(), n.Network(), identity.Core)
-	r.Current = &current.Client{HTTP: http, Nodes: r.knownCores, Life: ctx}
+	r := &Reporter{node: n, board: board, network: network, learn: learn, process: rand.Uint64(), started: time.Now(), stop: stop}
+	r.cores.seeds = seeds
+	r.Current = current.New(ctx, n.Credentials(), network, r.cores.likely, identity.Core)
 	current.MountRelay(n, r.Current)
 	n.Handle(node.Fleet, r.direct)
 	r.vigil = &vigil{started: r.started, status: n.Status, reportedAt: r.started}
@@ -64,62 +69,110 @@ func (r *Reporter) Close() {
 	r.running.Wait()
 }
 
-// knownCores leaves out seeds that may be receivers.
-func (r *Reporter) knownCores() []string {
-	cores := *r.cores.Load()
-	if address := r.polledBy.Load(); address != nil && !slices.Contains(cores, *address) {
-		return append(slices.Clone(cores), *address)
-	}
-	return cores
-}
+// Cores returns the cores' addresses, as far as they are known.
+func (r *Reporter) Cores() []string { return r.cores.known() }
 
-// direct tells another receiver where the cores are.
+// IsCore reports an address that a core has listed, or has answered at.
+func (r *Reporter) IsCore(address string) bool { return slices.Contains(r.cores.certain(), address) }
+
+// direct tells another receiver where the cores are. It names first those that this one is sure to reach.
 func (r *Reporter) direct(conn *transport.Conn) {
 	l := newLine(conn)
 	defer l.close()
-	if l.send(&v1.Poll{Cores: *r.cores.Load()}) == nil {
+	cores := union(r.cores.certain(), r.cores.known())
+	if l.send(&v1.Poll{Cores: cores[:min(len(cores), record.MaxCores)]}) == nil {
 		_ = l.receive(&v1.Poll{}) // until the other end hangs up
 	}
 }
 
-// run tries all that it knows of in turn, and waits longer after each round that failed.
+// run waits longer after each search that has failed.
 func (r *Reporter) run(ctx context.Context) {
-	backoff := retry.NewJittered(pollEvery/16, pollEvery)
+	pauses := retry.NewJittered(pollEvery/16, pollEvery)
 	for {
-		for _, address := range r.candidates() {
-			if r.reportTo(ctx, address) {
-				backoff.Reset()
-				break
-			}
+		found, err := r.findCore(ctx)
+		if err == nil {
+			r.reportTo(ctx, found)
+			pauses.Reset()
 		}
-		if backoff.Wait(ctx) != nil {
+		if pauses.Wait(ctx) != nil {
 			return
 		}
 	}
 }
 
-// candidates are the seeds, the cores and those of the latest history, in a random order, which spreads
-// the fleet over the cores. While no core is known, neighbors follow, in case the seeds have gone.
-func (r *Reporter) candidates() []string {
-	cores := *r.cores.Load()
-	founders := r.node.Credentials().History().Manifest.Addresses()
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.seeds, cores, founders))))
-	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	if left := r.polledBy.Load(); left != nil && len(all) > 1 && all[0] == *left { // It may still hang.
-		all = append(all[1:], *left)
+// polling is a core that has sent its first poll.
+type polling struct {
+	line
+	address string
+	first   *v1.Poll
+}
+
+// findCore tries each candidate once. It does not wait for a machine that is silent, as those behind a firewall
+// are. But it makes one handshake at a time, since cores that are slow to answer may be busy with a fleet's.
+func (r *Reporter) findCore(ctx context.Context) (polling, error) {
+	var tried []string
+	var handshakes atomic.Int32
+	neighbor := r.anyNeighbor()
+	next := func() (hedge.Attempt[polling], time.Duration) {
+		left := slices.DeleteFunc(union(r.candidates(), neighbor), func(address string) bool { return slices.Contains(tried, address) })
+		if len(left) == 0 || handshakes.Load() > 0 {
+			return nil, nextCoreAfter / 4
+		}
+		tried = append(tried, left[0])
+		return func(ctx context.Context) (polling, error) {
+			var reached int32
+			defer func() { handshakes.Add(-reached) }()
+			return r.awaitPoll(transport.OnReached(ctx, func() {
+				reached++
+				handshakes.Add(1)
+			}), left[0])
+		}, nextCoreAfter
 	}
-	if neighbors := r.node.Status().GetNeighbors(); len(cores) == 0 && len(neighbors) > 0 {
-		all = append(all, neighbors[rand.N(len(neighbors))].GetAddress())
+	return hedge.First(ctx, next, polling.close)
+}
+
+// candidates are the seeds, the cores and those of the latest history, in a random order, which spreads the fleet over the cores.
+func (r *Reporter) candidates() []string {
+	all, last := r.cores.all()
+	all = union(all, r.node.Credentials().History().Manifest.Addresses())
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	if i := slices.Index(all, last); i >= 0 { // It may still hang.
+		all = append(slices.Delete(all, i, i+1), last)
 	}
 	return all
 }
 
-// reportTo answers a core's polls for as long as they come, and reports whether any did.
-func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
-	l, err := dial(ctx, r.node, address)
-	if err != nil {
-		return false
+// anyNeighbor returns the address of one while no core is known, in case the seeds have gone.
+func (r *Reporter) anyNeighbor() []string {
+	neighbors := r.node.Status().GetNeighbors()
+	if len(r.cores.known()) > 0 || len(neighbors) == 0 {
+		return nil
 	}
+	return []string{neighbors[rand.N(len(neighbors))].GetAddress()}
+}
+
+// awaitPoll fails at a receiver, but takes its word on where to look.
+func (r *Reporter) awaitPoll(ctx context.Context, address string) (polling, error) {
+	conn, err := r.node.Dial(transport.ReachWithin(transport.Over(ctx, r.network), reachWithin), address, node.Fleet)
+	if err != nil {
+		return polling{}, err
+	}
+	p := polling{newLine(conn), address, new(v1.Poll)}
+	defer context.AfterFunc(ctx, p.Close)()
+	err = p.receive(p.first)
+	if err == nil && p.Peer().Role != identity.Core {
+		r.cores.noteRumor(p.first.GetCores())
+		err = errNoCore
+	}
+	if err != nil {
+		p.close()
+	}
+	return p, err
+}
+
+// reportTo answers a core's polls for as long as they come.
+func (r *Reporter) reportTo(ctx context.Context, core polling) {
+	l := core.line
 	defer l.close()
 	defer context.AfterFunc(ctx, l.Close)()
 	answers := newAnswerer(r.board)
@@ -128,16 +181,11 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 	r.running.Go(func() { answers.run(answering, l.sendAnswers) })
 	r.running.Go(func() { r.announce(answering, l) })
 	var report *v1.Sighting
-	for poll := new(v1.Poll); l.receive(poll) == nil; polled = true {
-		if cores := poll.GetCores(); len(cores) > 0 && len(cores) <= record.MaxCores && transport.CheckAddresses(cores) == nil {
-			if r.cores.Store(&cores); poll.GetCoresListed() && l.Peer().Role == identity.Core {
-				r.learn(cores)
-			}
+	for poll, err := core.first, error(nil); err == nil; err = l.receive(poll) {
+		r.cores.noteCore(core.address, poll.GetCores())
+		if isListOfCores(poll.GetCores()) && poll.GetCoresListed() {
+			r.learn(poll.GetCores())
 		}
-		if l.Peer().Role != identity.Core {
-			return false
-		}
-		r.polledBy.Store(&address)
 		answers.take(poll)
 		if len(poll.GetQuestions()) > 0 {
 			continue
@@ -147,7 +195,6 @@ func (r *Reporter) reportTo(ctx context.Context, address string) (polled bool) {
 		report = r.report()
 		_ = l.send(report) // a failure ends the next receive
 	}
-	return polled
 }
 
 // follow tells the board what a poll has of the roster.

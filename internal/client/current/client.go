@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,9 @@ import (
 const (
 	// hedgeAfter is how long one node is given before all are asked.
 	hedgeAfter = stream.DeliveryDeadline / 8
-	retryAfter = stream.DeliveryDeadline / 16
+	// redialAfter is how long they all are given before one is asked on a new connection.
+	redialAfter = 2 * hedgeAfter
+	retryAfter  = stream.DeliveryDeadline / 16
 	// roundLimit outlasts a node's own wait for a majority.
 	roundLimit = 2 * stream.DeliveryDeadline
 )
@@ -35,6 +38,8 @@ var errNoCore = errors.New("no core is known yet")
 type Client struct {
 	// HTTP is a transport.HTTPClient.
 	HTTP connect.HTTPClient
+	// Redial returns another like it, whose connections end with the context.
+	Redial func(life context.Context) *http.Client
 	// Nodes returns the addresses to ask.
 	Nodes func() []string
 	// Life ends all calls with subscribe.ErrClosed.
@@ -47,6 +52,9 @@ type Client struct {
 	preferred string
 	asking    bool
 	next      *round // nil while nobody waits for one
+	// renewed, unless nil, has taken the place of HTTP.
+	renewed    *connections
+	redialedAt time.Time
 }
 
 type round struct {
@@ -67,7 +75,10 @@ func New(
 	life context.Context, credentials *identity.Credentials, network transport.Network, nodes func() []string,
 	servers ...identity.Role,
 ) *Client {
-	c := &Client{HTTP: transport.HTTPClientUntil(life, credentials, network, servers...), Nodes: nodes, Life: life}
+	redial := func(life context.Context) *http.Client {
+		return transport.HTTPClientUntil(life, credentials, network, servers...)
+	}
+	c := &Client{HTTP: redial(life), Redial: redial, Nodes: nodes, Life: life}
 	if slices.Contains(servers, identity.Receiver) {
 		c.Credentials = credentials
 	}
@@ -140,12 +151,15 @@ func (c *Client) runRounds() {
 	}
 }
 
-// askAny asks one node, and the others too if that one fails or is slow.
+// askAny asks one node, and the others too if that one fails or is slow. If they all are slow, it also redials.
 func (c *Client) askAny(ctx context.Context, challenge []byte) answer {
 	ctx, cancel := context.WithTimeout(ctx, roundLimit)
 	defer cancel()
 	c.mu.Lock()
-	first := c.preferred
+	first, client := c.preferred, c.HTTP
+	if c.renewed != nil {
+		client = c.renewed.Client
+	}
 	c.mu.Unlock()
 	nodes := c.Nodes()
 	headStart := time.Duration(0)
@@ -154,18 +168,28 @@ func (c *Client) askAny(ctx context.Context, challenge []byte) answer {
 	}
 	alone, askOthers := context.WithTimeout(ctx, headStart)
 	defer askOthers()
-	answers := make(chan answer, len(nodes))
+	answers := make(chan answer, len(nodes)+1)
 	for _, node := range nodes {
 		go func() {
 			if node != first {
 				<-alone.Done()
 			}
-			answers <- c.ask(ctx, node, challenge)
+			answers <- c.ask(ctx, client, node, challenge)
 		}()
 	}
 	failure := errNoCore
-	for i := range nodes {
-		a := <-answers
+	slow := time.After(redialAfter)
+	for i, asked := 0, len(nodes); i < asked; i++ {
+		var a answer
+		select {
+		case a = <-answers:
+		case <-slow:
+			if c.mayRedial() {
+				asked++
+				go func() { answers <- c.askAnew(ctx, nodes[max(slices.Index(nodes, first), 0)], challenge) }()
+			}
+			a = <-answers
+		}
 		if a.err == nil {
 			c.Prefer(a.node)
 			return a
@@ -179,11 +203,11 @@ func (c *Client) askAny(ctx context.Context, challenge []byte) answer {
 	return answer{err: failure}
 }
 
-func (c *Client) ask(ctx context.Context, node string, challenge []byte) answer {
+func (c *Client) ask(ctx context.Context, client connect.HTTPClient, node string, challenge []byte) answer {
 	if ctx.Err() != nil {
 		return answer{err: ctx.Err()}
 	}
-	service := tidewaterv1connect.NewIndexServiceClient(c.HTTP, "https://"+node, connect.WithReadMaxBytes(1<<16),
+	service := tidewaterv1connect.NewIndexServiceClient(client, "https://"+node, connect.WithReadMaxBytes(1<<16),
 		connect.WithAcceptCompression("gzip", nil, nil))
 	response, err := service.ReadIndex(ctx, connect.NewRequest(&v1.ReadIndexRequest{Challenge: challenge}))
 	if err != nil {

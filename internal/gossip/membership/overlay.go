@@ -151,6 +151,12 @@ func (o *Overlay) Full() bool { return len(o.links) >= o.places }
 // MostCallsFail reports that of those to receivers. It is a sign of a fleet behind firewalls.
 func (o *Overlay) MostCallsFail() bool { return o.unanswered > 0 }
 
+// MayBeSource reports the address of a seed, or one that is said to be a source's.
+func (o *Overlay) MayBeSource(address string) bool {
+	e := o.book.index[address]
+	return e != nil && e.pinned()
+}
+
 // SetReach notes what a link's other end says of its address.
 func (o *Overlay) SetReach(now time.Duration, link *Link, reach Reach) {
 	if link.Reach != Reached && reach == Reached {

@@ -18,6 +18,9 @@ import (
 // want to move on sooner pass a context.
 const handshakeTimeout = 10 * time.Second
 
+const stuckHandshake = "its machine answers, so the node hangs, or the path drops large packets " +
+	"(lower the MTU, or set net.ipv4.tcp_mtu_probing = 1 at both ends)"
+
 const notTLSAnswer = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\n\r\n" +
 	"This port takes only https, with the cluster's credentials. For a browser, run: tidewater page\n"
 
@@ -28,10 +31,10 @@ type Endpoint struct {
 	Meter       Meter
 }
 
-// NewEndpoint returns an Endpoint. A nil network is TCP.
+// NewEndpoint returns an Endpoint. A nil network is FromEnvironment.
 func NewEndpoint(credentials *identity.Credentials, network Network) *Endpoint {
 	if network == nil {
-		network = TCP{}
+		network = FromEnvironment()
 	}
 	return &Endpoint{Network: network, Credentials: credentials}
 }
@@ -67,13 +70,11 @@ func (e *Endpoint) Dial(ctx context.Context, addr, protocol string, servers []id
 func (e *Endpoint) connect(ctx context.Context, addr, protocol string, servers []identity.Role) (*Session, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	plain, err := e.Network.Dial(ctx, addr)
+	plain, err := e.reach(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	if reached, ok := ctx.Value(reachedKey{}).(func()); ok {
-		reached()
-	}
+	reachedAt := time.Now()
 	config := e.Credentials.ClientTLS(servers, protocol)
 	s := &Session{dialed: true, secure: func(c net.Conn) *tls.Conn { return tls.Client(c, config) }}
 	s.shown = e.Credentials.Self()
@@ -81,16 +82,12 @@ func (e *Endpoint) connect(ctx context.Context, addr, protocol string, servers [
 		if strings.Contains(err.Error(), "no application protocol") { // a TLS alert has no exported type
 			err = fmt.Errorf("%w: %w", err, ErrOtherVersion)
 		}
+		if errors.Is(err, context.DeadlineExceeded) && time.Since(reachedAt) > handshakeTimeout/2 {
+			err = fmt.Errorf("%w: %s", err, stuckHandshake)
+		}
 		return nil, fmt.Errorf("handshake with %s for %s: %w", addr, protocol, err)
 	}
 	return s, nil
-}
-
-type reachedKey struct{}
-
-// OnReached returns a context under which Dial calls reached once the other machine has answered, before the handshake.
-func OnReached(ctx context.Context, reached func()) context.Context {
-	return context.WithValue(ctx, reachedKey{}, reached)
 }
 
 // Accept runs the server's side of the handshake, and closes plain if it fails.
@@ -152,7 +149,7 @@ func HTTP2(windowBytes int) *http.HTTP2Config {
 }
 
 // HTTPClient returns a client for the API at https://host:port of nodes that
-// have one of these roles. A nil network is TCP.
+// have one of these roles. A nil network is FromEnvironment.
 func HTTPClient(credentials *identity.Credentials, network Network, servers ...identity.Role) *http.Client {
 	return HTTPClientUntil(context.Background(), credentials, network, servers...)
 }

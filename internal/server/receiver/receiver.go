@@ -12,9 +12,12 @@ import (
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/quota"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/node/trace"
+	"tidewater.example/tidewater/internal/node/tunnel"
 	"tidewater.example/tidewater/internal/server/relay"
 )
 
@@ -57,6 +60,10 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	if c := config.Node.Credentials; c != nil && c.Self().Role != identity.Receiver {
 		return nil, fmt.Errorf("the credentials are those of %s; a receiver needs a receiver's", c.Self())
 	}
+	limits, err := quota.ProcessLimits()
+	if err != nil {
+		return nil, err
+	}
 	config.Node.Seeds = config.Seeds
 	n, err := node.New(config.Node)
 	if err != nil {
@@ -67,14 +74,27 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known.loadHistory(n.Credentials())
 	uplink := known.loadUplink()
 	var reporter *fleet.Reporter // set before the node serves
-	r, err := relay.Start(ctx, relay.Config{
+	var r *relay.Relay
+	started := make(chan struct{}) // the relay may dial before it is returned
+	toCores := &tunnel.Dialer{
+		Network: n.Network(),
+		Carriers: func() []string {
+			<-started
+			return r.Carriers()
+		},
+		Open: func(ctx context.Context, carrier string) (*transport.Conn, error) {
+			return n.Dial(ctx, carrier, node.Tunnel)
+		},
+	}
+	r, err = relay.Start(ctx, relay.Config{
 		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
-		FormerUplink: uplink, References: func() []string { return reporter.Current.Nodes() },
+		ToCores: toCores, FormerUplink: uplink, References: func() []string { return reporter.Cores() },
 	})
 	if err != nil {
 		n.Close()
 		return nil, err
 	}
+	close(started)
 	if config.Watch != nil {
 		config.Watch(r.Counters)
 	}
@@ -97,11 +117,12 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	tell()
 	known.loadNames(n.Name(), r.Progress())
 	names := r.Progress().Rolls()
-	reporter = fleet.StartReporter(n, known.all(), r.Progress(), func(cores []string) {
+	reporter = fleet.StartReporter(n, toCores, known.all(), r.Progress(), func(cores []string) {
 		if known.learn(cores) {
 			tell()
 		}
 	})
+	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.IsCore, mostTunnels(limits)).Serve)
 	if config.Mount != nil {
 		config.Mount(n)
 	}
@@ -122,6 +143,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		},
 	}, nil
 }
+
+// mostTunnels gives their second sockets the eighth of the open files that a core keeps for its log.
+func mostTunnels(limits quota.Limits) int { return limits.Nodes / 3 }
 
 // Open starts a reader of the stream.
 func (r *Receiver) Open() (subscribe.Cursor, error) { return r.own.Open() }
