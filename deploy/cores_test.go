@@ -159,7 +159,7 @@ func (s *site) restoreIntoThree() {
 	s.follow(adminMachine, "tidewater issue client dispatcher")
 	_, err = s.try(adminMachine, "tidewater issue receiver "+strings.Join(depots, " "))
 	s.check(err)
-	s.guide = strings.Replace(s.guide, "  - central-1:7400\n  - central-2:7400\n  - west-1:7400\n  - west-2:7400\n", "", 1)
+	s.guide = strings.Replace(s.guide, "  - central-2:7400\n  - central-3:7400\n  - west-1:7400\n  - west-2:7400\n", "", 1)
 	s.guide = strings.ReplaceAll(s.guide, "keelhaul-aec8f3f76d2b", old.Cluster())
 	restore := "tidewater restore" + withConfig + " --from /mnt/backup/monday"
 	for _, machine := range slices.Concat(three, depots) {

@@ -23,7 +23,7 @@ func TestSparesAtNewAddressesEndABlackout(t *testing.T) {
 		s.stop(missing...)
 		s.start(present...)
 		s.awaitStatus("the cores say what to do", func(r report) bool {
-			advice := "reconnect central-2, west-1, west-2. For one that cannot return, run 'tidewater cores declare-lost"
+			advice := "reconnect central-3, west-1, west-2. For one that cannot return, run 'tidewater cores declare-lost"
 			return r.count(health.Recovering) == len(present) && strings.Contains(strings.Join(r.Problems, "\n"), advice)
 		})
 		for i, core := range slices.Backward(missing) {
