@@ -108,7 +108,7 @@ func (r *rig) startDepot(name string, cores []string) error {
 	}
 	r.applications = append(r.applications, application)
 	n.Describe(func(s *v1.NodeStatus) { board.Describe(s, progress.Stream{}) })
-	fleet.StartReporter(n, cores, board, func([]string) {})
+	fleet.StartReporter(n, n.Network(), cores, board, func([]string) {})
 	return nil
 }
 
