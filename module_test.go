@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -67,6 +68,7 @@ func startCluster(commands ...string) exampleCluster {
 // Go keeps another module from this one's internal packages, so it also shows that the
 // public ones are enough.
 func TestAnotherModuleUsesTheClient(t *testing.T) {
+	long.Test(t)
 	cluster := startCluster()
 	defer cluster.stop()
 	app, server := t.TempDir(), t.TempDir()

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -111,6 +112,7 @@ func TestADraftLeftFromAnEarlierFoundingFoundsNoOthers(t *testing.T) {
 
 // Runs of the authority take turns and are interrupted, and cores restart or lose up to two disks.
 func TestAnInterruptedFoundingEndsInOneHistory(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(300) {
 		f, random := newFounders(t), rand.New(rand.NewPCG(seed, 0))
 		bootstrap := f.sign()

@@ -6,6 +6,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
@@ -14,6 +15,7 @@ func TestACoreThatWasSetAsideStandsInForARegion(t *testing.T) {
 }
 
 func TestARegionOutlastsAPowerCutWhileAnotherCoresDiskHangs(t *testing.T) {
+	long.Test(t)
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 7)
 		syncs := &virtual.Gate{}

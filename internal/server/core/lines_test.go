@@ -23,6 +23,7 @@ import (
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
@@ -197,6 +198,7 @@ func testABackupWithoutItsSnapshotIsRefused(t *testing.T) {
 }
 
 func TestAPublisherThatReturnsFreesAFullDisk(t *testing.T) {
+	long.Test(t)
 	virtual.Test(t, testAPublisherThatReturnsFreesAFullDisk)
 }
 

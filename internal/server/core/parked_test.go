@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -19,6 +20,7 @@ func (c *cluster) parkedFiles(i int) (count int) {
 }
 
 func TestCommandsThatOnlyALateCoreHasParkedOutlastTheLevelCoresDisk(t *testing.T) {
+	long.Test(t)
 	virtual.Test(t, func(t *testing.T) {
 		c := withBacklog(t, 60, nothing)
 		c.stop(1)

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/storage/store"
@@ -109,6 +110,7 @@ func testRetentionFreesTheDiskWithoutWaitingForMuchStream(t *testing.T) {
 }
 
 func TestTheCoreThatKeepsMostHolds(t *testing.T) {
+	long.Test(t)
 	for name, most := range map[string]store.Retention{"all": {}, "a size": {Bytes: 1 << 40}, "an age": {Age: time.Hour}} {
 		virtual.Run(t, name, func(t *testing.T) {
 			c := inSegments(t)
@@ -229,6 +231,7 @@ func TestARestoredClusterGoesByItsOwnRetentions(t *testing.T) {
 }
 
 func TestARetentionWaitsForANamedSubscriptionWithoutASnapshot(t *testing.T) {
+	long.Test(t)
 	const needed = 3
 	for name, release := range map[string]func(*cluster, *tidewater.Receiver, *dispatcher){
 		"until it catches up": func(_ *cluster, _ *tidewater.Receiver, d *dispatcher) { d.stuckAt.Store(0) },

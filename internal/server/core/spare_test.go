@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 	"tidewater.example/tidewater/internal/stream"
@@ -124,6 +125,7 @@ func (s *spared) awaitListed() {
 }
 
 func TestThreeSparesAtNewAddressesEndABlackout(t *testing.T) {
+	long.Test(t)
 	for _, sparesFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("spares first ", sparesFirst), func(t *testing.T) {
 			virtual.Test(t, func(t *testing.T) {

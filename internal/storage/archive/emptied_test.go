@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
 	"tidewater.example/tidewater/internal/stream"
@@ -72,6 +73,7 @@ func (b *bed) finishCopy(whole map[string][]byte) {
 }
 
 func TestAWriterAtAHalfCopiedArchiveHidesNothing(t *testing.T) {
+	long.Test(t)
 	const earlier, later = `^0+1-\d+`, `^0+2-\d+`
 	for _, c := range []struct {
 		restored bool

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -123,6 +124,7 @@ func (r *rig) checkReadable(numbers []uint64) {
 }
 
 func TestAStartGivesUpNoGoodBlock(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 1500, func(r *rig) {
 		reads := new([]extent)
 		r.config.FS = tracedFS{r.fs, reads}

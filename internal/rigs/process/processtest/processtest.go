@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater.example/tidewater/internal/base/loan"
+	"tidewater.example/tidewater/internal/rigs/long"
 )
 
 // How many processors a test needs to itself. Real nodes run in real time, and use some even when they are idle.
@@ -33,8 +34,15 @@ var (
 
 // Parallel is t.Parallel, and then waits for so many processors, or all that there are. So on a small machine a
 // package's tests still take turns. If a test has parallel subtests, each of them calls this, and it does not.
+// The test of a large cluster is a long one, and -short skips all tests of processes.
 func Parallel(t *testing.T, need int) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it runs processes")
+	}
+	if need >= LargeCluster {
+		long.Test(t)
+	}
 	t.Parallel()
 	share := int64(min(need, processors))
 	err := free.Acquire(t.Context(), share)
@@ -106,11 +114,16 @@ func (p *program) path(t testing.TB) string {
 // The package's TestMain must call [Main].
 func Program(t testing.TB) string { return release.path(t) }
 
-// TrialProgram is Program for a build that also has a later format.
-func TrialProgram(t testing.TB) string { return trial.path(t) }
+// TrialProgram is Program for a build that also has a later format. A second build makes the test a long one.
+func TrialProgram(t testing.TB) string {
+	long.Test(t)
+	return trial.path(t)
+}
 
-// LastRelease is Program for the last release. It skips the test in a copy of the code that lacks the history.
+// LastRelease is Program for the last release. That makes the test a long one.
+// It skips the test in a copy of the code that lacks the history.
 func LastRelease(t testing.TB) string {
+	long.Test(t)
 	if run("git", "cat-file", "-e", lastRelease.commit) != nil {
 		t.Skip("needs git, and a clone with the commit " + lastRelease.commit)
 	}

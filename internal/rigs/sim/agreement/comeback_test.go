@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/sim/agreement"
 )
 
 // Each bound is below a takeover's allowance and the trips that would follow it, so a takeover that
 // waits for complaints to last breaks it.
 func TestALeaderThatFailsAfterAReturnIsReplacedAtOnce(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const west, seeds = agreement.West, 2
 	for name, c := range map[string]struct {
@@ -48,6 +50,7 @@ func takeoverGap(t *testing.T, thin agreement.Thin, seed uint64) time.Duration {
 }
 
 func TestCommitsWaitForABacklogNoLongerThanItTakesToCross(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const away, seeds = 4 * time.Second, 3
 	for _, streams := range []float64{1.2, 2, 4} {

@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/rigs/long"
 )
 
 // comeBack has some cores away behind a link of three streams. Others are lost for good as they return.
@@ -31,6 +32,7 @@ func comeBack(t *testing.T, absent, lost paxos.Set, away time.Duration, then fun
 }
 
 func TestCommitsGoOnWhileTheCoresThatTheyNeedCatchUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const away = 22 * time.Second
 	for name, c := range map[string]struct{ absent, lost paxos.Set }{

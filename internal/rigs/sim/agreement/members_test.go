@@ -10,6 +10,7 @@ import (
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/rigs/long"
 )
 
 const (
@@ -71,6 +72,7 @@ func TestARegionThatReturnsCountsAtOnce(t *testing.T) {
 }
 
 func TestACoreThatWasLongAwayStandsInForThreeThatDied(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const before = -2 * time.Second
 	for name, c := range map[string]struct {
@@ -166,6 +168,7 @@ func TestCommitsOutlastWitnessesWhoseDisksHangASecondApart(t *testing.T) {
 
 // Few seeds of TestSeeds spring the trap on just these steps.
 func TestNoCommitIsLostIfTheWitnessesMissACoresReturn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(32) {
 		w := &world{options: Options{Seed: seed, Retentions: None}, rng: rand.New(rand.NewPCG(seed, 0)), faulty: true, loaded: true, formatted: true}
@@ -207,6 +210,7 @@ func (w *world) trapReturn(step int) {
 }
 
 func TestChangesHoldUpNoCommitForLong(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	play(t, 5*time.Millisecond, func(w *world) {
 		change := func(place record.Core, seat metadata.Seat) {

@@ -7,11 +7,13 @@ import (
 
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/rigs/long"
 )
 
 func forGood() time.Duration { return time.Hour }
 
 func TestTimeGoesOnIfNobodyCanReachTheLeader(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, idle := range []time.Duration{time.Second, 10 * time.Second} {
 		for _, down := range []int{0, 2} {
@@ -37,6 +39,7 @@ func TestTimeGoesOnIfNobodyCanReachTheLeader(t *testing.T) {
 }
 
 func TestACoreCatchesUpBesideASlowDisk(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, latency := range []time.Duration{250 * time.Millisecond, time.Second} {
 		play(t, 20*time.Millisecond, func(w *world) {

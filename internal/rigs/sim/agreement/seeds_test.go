@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/sim/agreement"
 )
 
@@ -106,6 +107,7 @@ func summarize(results []agreement.Result) string {
 }
 
 func TestASeedReplays(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(6) {
 		first, firstErr := agreement.Run(agreement.Options{Seed: seed})
 		second, secondErr := agreement.Run(agreement.Options{Seed: seed})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/sim/agreement"
 )
 
@@ -27,6 +28,7 @@ func slowReturn(t *testing.T, queue time.Duration, seeds uint64) error {
 }
 
 func TestARegionThatReturnsOverShallowQueuesChangesNoLeader(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const steadySeeds, mostSeeds = 6, 200
 	slow := slowReturn(t, 15*time.Millisecond, steadySeeds)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/sim/agreement"
 )
 
@@ -36,6 +37,7 @@ func flowOf(t *testing.T, thin agreement.Thin) agreement.Flow {
 }
 
 func TestRoomForOneStreamIsEnough(t *testing.T) {
+	long.Test(t)
 	returning := intoTheWest(1.6)
 	returning.Absent, returning.AbsentFor = paxos.Only(5)|paxos.Only(6), time.Second
 	for name, thin := range map[string]agreement.Thin{
@@ -55,6 +57,7 @@ func TestRoomForOneStreamIsEnough(t *testing.T) {
 }
 
 func TestARegionThatReturnsCatchesUpOnOneCopy(t *testing.T) {
+	long.Test(t)
 	const east, west = agreement.East, agreement.West
 	for _, streams := range []float64{1.4, 1.8, 2.7} {
 		for _, away := range []time.Duration{time.Second / 2, 2 * time.Second} {
@@ -85,6 +88,7 @@ func TestARegionThatReturnsOverLinksThatDropChangesNoLeader(t *testing.T) {
 }
 
 func TestDrawnThinLinks(t *testing.T) {
+	long.Test(t)
 	for i := range uint64(cmp.Or(*seedCount, 4)) {
 		t.Run(fmt.Sprint("seed ", *firstSeed+i), func(t *testing.T) {
 			t.Parallel()

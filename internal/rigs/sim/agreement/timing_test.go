@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/consensus/paxos"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/sim/agreement"
 )
 
@@ -20,6 +21,7 @@ func timingsOf(t *testing.T, timed agreement.Timed) agreement.Timings {
 }
 
 func TestBlocksWaitLongOnlyForShortHosts(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const thin, wide = 1 << 20, 100 << 20
 	for uplink, every := range map[int]time.Duration{thin: 20 * time.Millisecond, wide: 10 * time.Millisecond} {
