@@ -43,8 +43,11 @@ type Archive struct {
 	Question *ArchiveQuestion `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"`
 	// Set while an operator's trim does: the index before which that deletes.
 	TrimBeforeIndex uint64 `protobuf:"varint,10,opt,name=trim_before_index,json=trimBeforeIndex,proto3" json:"trim_before_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set from format 7 on. Only a store that has had the token is the archive. That is empty until a writer has passed one.
+	HasToken      bool   `protobuf:"varint,11,opt,name=has_token,json=hasToken,proto3" json:"has_token,omitempty"`
+	Token         string `protobuf:"bytes,12,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Archive) Reset() {
@@ -145,6 +148,20 @@ func (x *Archive) GetTrimBeforeIndex() uint64 {
 		return x.TrimBeforeIndex
 	}
 	return 0
+}
+
+func (x *Archive) GetHasToken() bool {
+	if x != nil {
+		return x.HasToken
+	}
+	return false
+}
+
+func (x *Archive) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 // ArchiveQuestion asks whether a store still has the log's commands up to last_index.
@@ -1055,6 +1072,111 @@ func (*ReportArchiveResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{16}
 }
 
+type PassTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassTokenRequest) Reset() {
+	*x = PassTokenRequest{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassTokenRequest) ProtoMessage() {}
+
+func (x *PassTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassTokenRequest.ProtoReflect.Descriptor instead.
+func (*PassTokenRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PassTokenRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PassTokenRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *PassTokenRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+type PassTokenResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the log names another token, or no longer has the archive.
+	Passed        bool `protobuf:"varint,1,opt,name=passed,proto3" json:"passed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassTokenResponse) Reset() {
+	*x = PassTokenResponse{}
+	mi := &file_tidewater_v1_archive_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassTokenResponse) ProtoMessage() {}
+
+func (x *PassTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_archive_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassTokenResponse.ProtoReflect.Descriptor instead.
+func (*PassTokenResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PassTokenResponse) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
 type ConfirmArchiveRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1071,7 +1193,7 @@ type ConfirmArchiveRequest struct {
 
 func (x *ConfirmArchiveRequest) Reset() {
 	*x = ConfirmArchiveRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1205,7 @@ func (x *ConfirmArchiveRequest) String() string {
 func (*ConfirmArchiveRequest) ProtoMessage() {}
 
 func (x *ConfirmArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[17]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1218,7 @@ func (x *ConfirmArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmArchiveRequest) GetId() string {
@@ -1149,7 +1271,7 @@ type ConfirmArchiveResponse struct {
 
 func (x *ConfirmArchiveResponse) Reset() {
 	*x = ConfirmArchiveResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[18]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1283,7 @@ func (x *ConfirmArchiveResponse) String() string {
 func (*ConfirmArchiveResponse) ProtoMessage() {}
 
 func (x *ConfirmArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[18]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1296,7 @@ func (x *ConfirmArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{20}
 }
 
 type CancelTrimRequest struct {
@@ -1185,7 +1307,7 @@ type CancelTrimRequest struct {
 
 func (x *CancelTrimRequest) Reset() {
 	*x = CancelTrimRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1319,7 @@ func (x *CancelTrimRequest) String() string {
 func (*CancelTrimRequest) ProtoMessage() {}
 
 func (x *CancelTrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[19]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1332,7 @@ func (x *CancelTrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTrimRequest.ProtoReflect.Descriptor instead.
 func (*CancelTrimRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{21}
 }
 
 type CancelTrimResponse struct {
@@ -1223,7 +1345,7 @@ type CancelTrimResponse struct {
 
 func (x *CancelTrimResponse) Reset() {
 	*x = CancelTrimResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1357,7 @@ func (x *CancelTrimResponse) String() string {
 func (*CancelTrimResponse) ProtoMessage() {}
 
 func (x *CancelTrimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[20]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1370,7 @@ func (x *CancelTrimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTrimResponse.ProtoReflect.Descriptor instead.
 func (*CancelTrimResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelTrimResponse) GetBeforeIndex() uint64 {
@@ -1269,7 +1391,7 @@ type NoteCopiesRequest struct {
 
 func (x *NoteCopiesRequest) Reset() {
 	*x = NoteCopiesRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1403,7 @@ func (x *NoteCopiesRequest) String() string {
 func (*NoteCopiesRequest) ProtoMessage() {}
 
 func (x *NoteCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[21]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1416,7 @@ func (x *NoteCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteCopiesRequest.ProtoReflect.Descriptor instead.
 func (*NoteCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NoteCopiesRequest) GetId() string {
@@ -1319,7 +1441,7 @@ type NoteCopiesResponse struct {
 
 func (x *NoteCopiesResponse) Reset() {
 	*x = NoteCopiesResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1453,7 @@ func (x *NoteCopiesResponse) String() string {
 func (*NoteCopiesResponse) ProtoMessage() {}
 
 func (x *NoteCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[22]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1466,7 @@ func (x *NoteCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteCopiesResponse.ProtoReflect.Descriptor instead.
 func (*NoteCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{24}
 }
 
 type ReleaseArchiveRequest struct {
@@ -1356,7 +1478,7 @@ type ReleaseArchiveRequest struct {
 
 func (x *ReleaseArchiveRequest) Reset() {
 	*x = ReleaseArchiveRequest{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[23]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1490,7 @@ func (x *ReleaseArchiveRequest) String() string {
 func (*ReleaseArchiveRequest) ProtoMessage() {}
 
 func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[23]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1503,7 @@ func (x *ReleaseArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReleaseArchiveRequest) GetName() string {
@@ -1399,7 +1521,7 @@ type ReleaseArchiveResponse struct {
 
 func (x *ReleaseArchiveResponse) Reset() {
 	*x = ReleaseArchiveResponse{}
-	mi := &file_tidewater_v1_archive_proto_msgTypes[24]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1533,7 @@ func (x *ReleaseArchiveResponse) String() string {
 func (*ReleaseArchiveResponse) ProtoMessage() {}
 
 func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_archive_proto_msgTypes[24]
+	mi := &file_tidewater_v1_archive_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,14 +1546,14 @@ func (x *ReleaseArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_archive_proto_rawDescGZIP(), []int{26}
 }
 
 var File_tidewater_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x02\n" +
+	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x03\n" +
 	"\aArchive\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -1445,7 +1567,9 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\freads_format\x18\b \x01(\rR\vreadsFormat\x129\n" +
 	"\bquestion\x18\t \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\x12*\n" +
 	"\x11trim_before_index\x18\n" +
-	" \x01(\x04R\x0ftrimBeforeIndex\"\x8a\x01\n" +
+	" \x01(\x04R\x0ftrimBeforeIndex\x12\x1b\n" +
+	"\thas_token\x18\v \x01(\bR\bhasToken\x12\x14\n" +
+	"\x05token\x18\f \x01(\tR\x05token\"\x8a\x01\n" +
 	"\x0fArchiveQuestion\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12$\n" +
@@ -1507,7 +1631,13 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
 	"\freads_format\x18\x05 \x01(\rR\vreadsFormat\"\x17\n" +
-	"\x15ReportArchiveResponse\"\xc9\x01\n" +
+	"\x15ReportArchiveResponse\"F\n" +
+	"\x10PassTokenRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\"+\n" +
+	"\x11PassTokenResponse\x12\x16\n" +
+	"\x06passed\x18\x01 \x01(\bR\x06passed\"\xc9\x01\n" +
 	"\x15ConfirmArchiveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x129\n" +
 	"\bquestion\x18\x02 \x01(\v2\x1d.tidewater.v1.ArchiveQuestionR\bquestion\x12\x14\n" +
@@ -1526,7 +1656,7 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x12NoteCopiesResponse\"+\n" +
 	"\x15ReleaseArchiveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
-	"\x16ReleaseArchiveResponse2\xc4\a\n" +
+	"\x16ReleaseArchiveResponse2\x92\b\n" +
 	"\x0eArchiveService\x12F\n" +
 	"\aGetHead\x12\x1c.tidewater.v1.GetHeadRequest\x1a\x1d.tidewater.v1.GetHeadResponse\x12K\n" +
 	"\bReadRuns\x12\x1d.tidewater.v1.ReadRunsRequest\x1a\x1e.tidewater.v1.ReadRunsResponse0\x01\x12X\n" +
@@ -1535,7 +1665,8 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"ReadChunks\x12\x1f.tidewater.v1.ReadChunksRequest\x1a .tidewater.v1.ReadChunksResponse0\x01\x12Z\n" +
 	"\fListArchives\x12!.tidewater.v1.ListArchivesRequest\x1a\".tidewater.v1.ListArchivesResponse\"\x03\x90\x02\x01\x12^\n" +
 	"\x0fRegisterArchive\x12$.tidewater.v1.RegisterArchiveRequest\x1a%.tidewater.v1.RegisterArchiveResponse\x12X\n" +
-	"\rReportArchive\x12\".tidewater.v1.ReportArchiveRequest\x1a#.tidewater.v1.ReportArchiveResponse\x12[\n" +
+	"\rReportArchive\x12\".tidewater.v1.ReportArchiveRequest\x1a#.tidewater.v1.ReportArchiveResponse\x12L\n" +
+	"\tPassToken\x12\x1e.tidewater.v1.PassTokenRequest\x1a\x1f.tidewater.v1.PassTokenResponse\x12[\n" +
 	"\x0eConfirmArchive\x12#.tidewater.v1.ConfirmArchiveRequest\x1a$.tidewater.v1.ConfirmArchiveResponse\x12O\n" +
 	"\n" +
 	"CancelTrim\x12\x1f.tidewater.v1.CancelTrimRequest\x1a .tidewater.v1.CancelTrimResponse\x12O\n" +
@@ -1555,7 +1686,7 @@ func file_tidewater_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_archive_proto_rawDescData
 }
 
-var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tidewater_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tidewater_v1_archive_proto_goTypes = []any{
 	(*Archive)(nil),                 // 0: tidewater.v1.Archive
 	(*ArchiveQuestion)(nil),         // 1: tidewater.v1.ArchiveQuestion
@@ -1574,18 +1705,20 @@ var file_tidewater_v1_archive_proto_goTypes = []any{
 	(*RegisterArchiveResponse)(nil), // 14: tidewater.v1.RegisterArchiveResponse
 	(*ReportArchiveRequest)(nil),    // 15: tidewater.v1.ReportArchiveRequest
 	(*ReportArchiveResponse)(nil),   // 16: tidewater.v1.ReportArchiveResponse
-	(*ConfirmArchiveRequest)(nil),   // 17: tidewater.v1.ConfirmArchiveRequest
-	(*ConfirmArchiveResponse)(nil),  // 18: tidewater.v1.ConfirmArchiveResponse
-	(*CancelTrimRequest)(nil),       // 19: tidewater.v1.CancelTrimRequest
-	(*CancelTrimResponse)(nil),      // 20: tidewater.v1.CancelTrimResponse
-	(*NoteCopiesRequest)(nil),       // 21: tidewater.v1.NoteCopiesRequest
-	(*NoteCopiesResponse)(nil),      // 22: tidewater.v1.NoteCopiesResponse
-	(*ReleaseArchiveRequest)(nil),   // 23: tidewater.v1.ReleaseArchiveRequest
-	(*ReleaseArchiveResponse)(nil),  // 24: tidewater.v1.ReleaseArchiveResponse
-	(*timestamppb.Timestamp)(nil),   // 25: google.protobuf.Timestamp
+	(*PassTokenRequest)(nil),        // 17: tidewater.v1.PassTokenRequest
+	(*PassTokenResponse)(nil),       // 18: tidewater.v1.PassTokenResponse
+	(*ConfirmArchiveRequest)(nil),   // 19: tidewater.v1.ConfirmArchiveRequest
+	(*ConfirmArchiveResponse)(nil),  // 20: tidewater.v1.ConfirmArchiveResponse
+	(*CancelTrimRequest)(nil),       // 21: tidewater.v1.CancelTrimRequest
+	(*CancelTrimResponse)(nil),      // 22: tidewater.v1.CancelTrimResponse
+	(*NoteCopiesRequest)(nil),       // 23: tidewater.v1.NoteCopiesRequest
+	(*NoteCopiesResponse)(nil),      // 24: tidewater.v1.NoteCopiesResponse
+	(*ReleaseArchiveRequest)(nil),   // 25: tidewater.v1.ReleaseArchiveRequest
+	(*ReleaseArchiveResponse)(nil),  // 26: tidewater.v1.ReleaseArchiveResponse
+	(*timestamppb.Timestamp)(nil),   // 27: google.protobuf.Timestamp
 }
 var file_tidewater_v1_archive_proto_depIdxs = []int32{
-	25, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
+	27, // 0: tidewater.v1.Archive.time:type_name -> google.protobuf.Timestamp
 	1,  // 1: tidewater.v1.Archive.question:type_name -> tidewater.v1.ArchiveQuestion
 	2,  // 2: tidewater.v1.GetHeadResponse.manifest:type_name -> tidewater.v1.Attested
 	2,  // 3: tidewater.v1.GetCheckpointResponse.checkpoint:type_name -> tidewater.v1.Attested
@@ -1598,23 +1731,25 @@ var file_tidewater_v1_archive_proto_depIdxs = []int32{
 	11, // 10: tidewater.v1.ArchiveService.ListArchives:input_type -> tidewater.v1.ListArchivesRequest
 	13, // 11: tidewater.v1.ArchiveService.RegisterArchive:input_type -> tidewater.v1.RegisterArchiveRequest
 	15, // 12: tidewater.v1.ArchiveService.ReportArchive:input_type -> tidewater.v1.ReportArchiveRequest
-	17, // 13: tidewater.v1.ArchiveService.ConfirmArchive:input_type -> tidewater.v1.ConfirmArchiveRequest
-	19, // 14: tidewater.v1.ArchiveService.CancelTrim:input_type -> tidewater.v1.CancelTrimRequest
-	21, // 15: tidewater.v1.ArchiveService.NoteCopies:input_type -> tidewater.v1.NoteCopiesRequest
-	23, // 16: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
-	4,  // 17: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
-	6,  // 18: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
-	8,  // 19: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
-	10, // 20: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
-	12, // 21: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
-	14, // 22: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
-	16, // 23: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
-	18, // 24: tidewater.v1.ArchiveService.ConfirmArchive:output_type -> tidewater.v1.ConfirmArchiveResponse
-	20, // 25: tidewater.v1.ArchiveService.CancelTrim:output_type -> tidewater.v1.CancelTrimResponse
-	22, // 26: tidewater.v1.ArchiveService.NoteCopies:output_type -> tidewater.v1.NoteCopiesResponse
-	24, // 27: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
-	17, // [17:28] is the sub-list for method output_type
-	6,  // [6:17] is the sub-list for method input_type
+	17, // 13: tidewater.v1.ArchiveService.PassToken:input_type -> tidewater.v1.PassTokenRequest
+	19, // 14: tidewater.v1.ArchiveService.ConfirmArchive:input_type -> tidewater.v1.ConfirmArchiveRequest
+	21, // 15: tidewater.v1.ArchiveService.CancelTrim:input_type -> tidewater.v1.CancelTrimRequest
+	23, // 16: tidewater.v1.ArchiveService.NoteCopies:input_type -> tidewater.v1.NoteCopiesRequest
+	25, // 17: tidewater.v1.ArchiveService.ReleaseArchive:input_type -> tidewater.v1.ReleaseArchiveRequest
+	4,  // 18: tidewater.v1.ArchiveService.GetHead:output_type -> tidewater.v1.GetHeadResponse
+	6,  // 19: tidewater.v1.ArchiveService.ReadRuns:output_type -> tidewater.v1.ReadRunsResponse
+	8,  // 20: tidewater.v1.ArchiveService.GetCheckpoint:output_type -> tidewater.v1.GetCheckpointResponse
+	10, // 21: tidewater.v1.ArchiveService.ReadChunks:output_type -> tidewater.v1.ReadChunksResponse
+	12, // 22: tidewater.v1.ArchiveService.ListArchives:output_type -> tidewater.v1.ListArchivesResponse
+	14, // 23: tidewater.v1.ArchiveService.RegisterArchive:output_type -> tidewater.v1.RegisterArchiveResponse
+	16, // 24: tidewater.v1.ArchiveService.ReportArchive:output_type -> tidewater.v1.ReportArchiveResponse
+	18, // 25: tidewater.v1.ArchiveService.PassToken:output_type -> tidewater.v1.PassTokenResponse
+	20, // 26: tidewater.v1.ArchiveService.ConfirmArchive:output_type -> tidewater.v1.ConfirmArchiveResponse
+	22, // 27: tidewater.v1.ArchiveService.CancelTrim:output_type -> tidewater.v1.CancelTrimResponse
+	24, // 28: tidewater.v1.ArchiveService.NoteCopies:output_type -> tidewater.v1.NoteCopiesResponse
+	26, // 29: tidewater.v1.ArchiveService.ReleaseArchive:output_type -> tidewater.v1.ReleaseArchiveResponse
+	18, // [18:30] is the sub-list for method output_type
+	6,  // [6:18] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1631,7 +1766,7 @@ func file_tidewater_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_archive_proto_rawDesc), len(file_tidewater_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

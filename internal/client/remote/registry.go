@@ -159,7 +159,19 @@ func (r *Registry) register(ctx context.Context, id string) error {
 func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
 	registered, err := r.Cluster.Archives(ctx)
 	own, _ := r.find(id, registered)
-	return archive.Standing{Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own)}, err
+	return archive.Standing{
+		Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own),
+		HasToken: own.GetHasToken(), Token: own.GetToken(), Replace: r.Replace,
+	}, err
+}
+
+// PassToken implements archive.Registry.
+func (r *Registry) PassToken(ctx context.Context, id, from, to string) error {
+	response, err := call(ctx, r.Cluster, patience, &v1.PassTokenRequest{Id: id, From: from, To: to}, service.PassToken)
+	if err == nil && !response.GetPassed() {
+		return archive.ErrTokenPassed
+	}
+	return err
 }
 
 func questionFor(a *v1.Archive) metadata.Question {

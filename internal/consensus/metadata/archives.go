@@ -21,6 +21,8 @@ type Archive struct {
 	Problem   string      `json:"problem,omitempty"`
 	// ReadsFormat is the latest that its writer reads.
 	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
+	// Token tells the archive from its outdated copies, from format 7 on.
+	Token string `json:"token,omitempty"`
 	// Look is for format 6.
 	Look Look `json:"look,omitzero"`
 }
@@ -144,6 +146,31 @@ func (s *State) changeArchive(id string, branch uint64, block stream.Header, cha
 	}
 	archive := s.Archives[name]
 	change(&archive)
+	s.Archives[name] = archive
+	return Verdict{}
+}
+
+// TokenPassed is the refusal of a PassToken that another has come before.
+const TokenPassed Refusal = "token passed"
+
+// PassToken exchanges an archive's token. Of several that start from one token, only the first is granted.
+type PassToken struct {
+	ID   string `json:"id"`
+	From string `json:"from,omitempty"`
+	To   string `json:"to"`
+}
+
+// Kind implements Change.
+func (PassToken) Kind() string { return "pass token" }
+
+func (p PassToken) apply(s *State, _ stream.Header) Verdict {
+	name, known := s.Archives.nameOf(p.ID)
+	archive := s.Archives[name]
+	isRepeat := archive.Token == p.To
+	if !s.recordsWishes() || !known || (archive.Token != p.From && !isRepeat) {
+		return refuse(TokenPassed, "the archive has another token by now")
+	}
+	archive.Token = p.To
 	s.Archives[name] = archive
 	return Verdict{}
 }

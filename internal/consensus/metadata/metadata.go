@@ -100,6 +100,7 @@ var kinds = index(
 	kindOf[ReportArchive](),
 	kindOf[ReleaseArchive](),
 	kindOf[NoteCopies](),
+	kindOf[PassToken](),
 	kindOf[Clear](),
 	kindOf[CancelTrim](),
 	kindOf[Inquire](),

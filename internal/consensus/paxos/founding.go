@@ -236,7 +236,7 @@ func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
 	if n.medianClock() != 0 { // else it has yet to read most clocks
 		clock = n.agreedTime()
 	}
-	return n.founding.bootstrap.ClientLead() + stream.ClientID(stream.DrawEpoch(clock.UTC(), n.founding.draw))
+	return n.founding.bootstrap.ClientLeadIn(n.seq.Last().Format) + stream.ClientID(stream.DrawEpoch(clock.UTC(), n.founding.draw))
 }
 
 // setBootstrap stores a bootstrap record. A pledge is told only once it is on disk, while a

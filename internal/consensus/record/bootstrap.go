@@ -77,8 +77,7 @@ func (c Bootstrap) Takes(next Bootstrap, core Core) bool {
 	return c.Waits() && next.Stage >= Pledged && next.ID().After(c.ID()) && c.SameLog(next, core) && c.DraftedLike(next)
 }
 
-// ClientLead returns how far a history's client ids are ahead of the clocks. It is 0 unless a log of format 6
-// or earlier was restored, and never falls from one history to the next.
+// ClientLead returns how far a history's client ids are ahead of the clocks at its start. See lead.go.
 func (c Bootstrap) ClientLead() stream.ClientID {
 	number := stream.ClientID(cmp.Or(c.Epoch.Number, c.Epoch.Parent))
 	return max(c.Opener.LastClient, number+c.lead) - number

@@ -73,9 +73,9 @@ func (p Past) Next(offers []Offer, rank uint64) (Bootstrap, error) {
 func (p Past) following(draft Offer, floor, draw uint64) Bootstrap {
 	next := Bootstrap{Stage: Pledged, Epoch: draft.Bootstrap.Epoch, Opener: draft.Bootstrap.Opener}
 	floor = max(floor, next.Epoch.Parent, next.Opener.Branch.Number, next.Opener.Restores)
-	lead := draft.Bootstrap.ClientLead()
+	lead := p.leadFor(draft.Bootstrap)
 	for _, earlier := range slices.Backward(p) {
-		floor, lead = max(floor, earlier.Epoch.Number), max(lead, earlier.ClientLead())
+		floor = max(floor, earlier.Epoch.Number)
 		if next.IsRestore() && earlier.IsRestore() && earlier.Epoch.Number != 0 {
 			next.Epoch = next.Epoch.Recalling(next.Opener.Branch, earlier.Epoch, earlier.Opener.Branch)
 		}

@@ -151,9 +151,79 @@ func TestClientIDsRiseAfterARestoreOfFormat6ThatTheAuthorityHasForgotten(t *test
 	first := next(t, nil, offersOf(formatted, day1))
 	restored := next(t, nil, offersOf(restoreOf(first, stream.Format6), day1.Add(time.Minute)))
 	later := next(t, nil, offersOf(formatted, day1.Add(2*time.Minute)))
-	var failure error
 	if id := stream.ClientID(later.Epoch.Number) + later.ClientLead(); id <= restored.Opener.LastClient {
-		failure = fmt.Errorf("ids go on from %d, and have been at %d", id, restored.Opener.LastClient)
+		t.Errorf("ids go on from %d, and have been at %d", id, restored.Opener.LastClient)
+	}
+}
+
+// ofLastRelease is a history that v0.5.0 has begun from an empty log.
+var ofLastRelease = record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: stream.DrawEpoch(day1, 0), FirstIndex: 1}}
+
+// idsOverlap lets histories take turns for a span in all, and returns an error if two have had the same ids.
+// Each turn is a format, a restore, old disks that are put back, or a finalize, and serves in the least format or a later one.
+// The authority often forgets all.
+func idsOverlap(t *testing.T, seed uint64, span time.Duration, least stream.Format) error {
+	type history struct {
+		record.Bootstrap
+		format stream.Format
+	}
+	const turns = 30
+	random, now := rand.New(rand.NewPCG(seed, 0)), day1
+	histories := []history{{ofLastRelease, stream.Format6}}
+	var past record.Past
+	var used [][2]stream.ClientID
+	for range turns {
+		h := histories[random.IntN(len(histories))]
+		switch random.IntN(8) {
+		case 0:
+			h = history{next(t, past, offersOf(formatted, now)), stream.Format7}
+		case 1:
+			h.format = stream.Format7
+		case 2, 3:
+		default:
+			h.Bootstrap = next(t, past, offersOf(restoreOf(h.Bootstrap, h.format), now))
+		}
+		histories, past = append(histories, h), past.With(h.Bootstrap)
+		h.format = max(h.format, least)
+		if random.IntN(2) == 0 {
+			past = nil
+		}
+		first := h.ClientLeadIn(h.format) + stream.ClientID(stream.DrawEpoch(now, 0))
+		now = now.Add(time.Duration(1+random.Int64N(int64(span/turns/time.Second))) * time.Second)
+		end := h.ClientLeadIn(h.format) + stream.ClientID(stream.DrawEpoch(now, 0))
+		for _, other := range used {
+			if first < other[1] && other[0] < end || end >= 1<<53 {
+				return fmt.Errorf("seed %d: the ids from %d to %d come after those from %d to %d", seed, first, end, other[0], other[1])
+			}
+		}
+		used = append(used, [2]stream.ClientID{first, end})
+	}
+	return nil
+}
+
+func TestHistoriesThatKnowNothingOfEachOtherShareNoClientID(t *testing.T) {
+	const day = 24 * time.Hour
+	for seed := range uint64(200) {
+		for _, span := range []time.Duration{time.Hour, 99 * day} {
+			if err := idsOverlap(t, seed, span, stream.Format6); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := idsOverlap(t, seed, 3000*day, stream.Format7); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestDisksFromBeforeARestoreNeverReachItsClientIDsInFormat6(t *testing.T) {
+	restored := next(t, nil, offersOf(restoreOf(ofLastRelease, stream.Format6), day1))
+	later := stream.ClientID(stream.DrawEpoch(day1.AddDate(1, 0, 0), 0))
+	if id := later + ofLastRelease.ClientLeadIn(stream.Format7); id < later+restored.ClientLead() {
+		t.Errorf("after finalize they hand out %d", id)
+	}
+	var failure error
+	if id := later + ofLastRelease.ClientLeadIn(stream.Format6); id > restored.Opener.LastClient {
+		failure = fmt.Errorf("within a year the ids pass %d", restored.Opener.LastClient)
 	}
 	knownbug.Always(t, "Client ids can come again after a restore in format 6", failure)
 }

@@ -17,8 +17,11 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// maxLocationBytes bounds a location, which every tick carries.
-const maxLocationBytes = 512
+const (
+	// maxLocationBytes bounds a location, which every tick carries.
+	maxLocationBytes = 512
+	maxTokenBytes    = 128
+)
 
 // ListArchives implements ArchiveService.
 func (s *Service) ListArchives(ctx context.Context, _ *connect.Request[v1.ListArchivesRequest],
@@ -67,6 +70,26 @@ func (s *Service) ReportArchive(ctx context.Context, r *connect.Request[v1.Repor
 		})
 	}
 	return respond(&v1.ReportArchiveResponse{}, err)
+}
+
+// PassToken implements ArchiveService.
+func (s *Service) PassToken(ctx context.Context, r *connect.Request[v1.PassTokenRequest],
+) (*connect.Response[v1.PassTokenResponse], error) {
+	pass := metadata.PassToken{ID: r.Msg.GetId(), From: r.Msg.GetFrom(), To: r.Msg.GetTo()}
+	if pass.To == "" || max(len(pass.ID), len(pass.From), len(pass.To)) > maxTokenBytes {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("an id and a token have 1 to %d bytes", maxTokenBytes))
+	}
+	state, err := s.state(ctx, false)
+	if err == nil && state.FormatInForce() < stream.Format7 { // A core of v0.5.0 could not replay it.
+		err = errors.New("an archive has no token until 'tidewater finalize'")
+	}
+	if err == nil {
+		err = s.decide(ctx, pass)
+	}
+	if refused, is := errors.AsType[*metadata.RefusedError](err); is && refused.Refusal == metadata.TokenPassed {
+		return respond(&v1.PassTokenResponse{}, nil)
+	}
+	return respond(&v1.PassTokenResponse{Passed: true}, err)
 }
 
 // ConfirmArchive implements ArchiveService.

@@ -65,6 +65,7 @@ func (s *Service) measure(state metadata.State) *watched {
 		shown := &v1.Archive{
 			Name: name, Id: a.ID, Location: a.Location, NextIndex: a.NextIndex, LagSeconds: lag.Seconds(), Problem: a.Problem,
 			ReadsFormat: uint32(a.ReadsFormat), TrimBeforeIndex: state.WaitingTrim(last),
+			HasToken: state.FormatInForce() >= stream.Format7, Token: a.Token,
 		}
 		if a.Time != 0 {
 			shown.Time = timestamppb.New(a.Time.UTC())

@@ -28,28 +28,31 @@ func Reach(ctx context.Context, store Store, id string, source Source, lastIndex
 }
 
 // answer lets the cores delete what they wish to, as far as the store has that.
-func (w *Writer) answer(ctx context.Context) error {
-	if w.Registry == nil {
+func (s *session) answer(ctx context.Context) error {
+	if s.Registry == nil {
 		return nil
 	}
-	standing, err := w.Registry.Standing(ctx, w.id)
+	standing, err := s.Registry.Standing(ctx, s.id)
 	if err == nil && standing.Question != (metadata.Question{}) {
-		err = w.answerQuestion(ctx, standing.Question)
+		err = s.answerQuestion(ctx, standing.Question)
 	}
 	if err == nil {
-		w.answeredAt = time.Now()
+		s.answeredAt = time.Now()
 	}
 	return err
 }
 
-func (w *Writer) answerQuestion(ctx context.Context, q metadata.Question) error {
-	wasAway := time.Since(w.answeredAt) > 2*noteEvery
-	found, err := w.find(ctx, q.LastIndex)
+func (s *session) answerQuestion(ctx context.Context, q metadata.Question) error {
+	wasAway := time.Since(s.answeredAt) > 2*noteEvery
+	if err := s.passToken(ctx, 0); err != nil {
+		return err
+	}
+	found, err := s.find(ctx, q.LastIndex)
 	if err != nil {
 		return err
 	}
 	found.Arrives = wasAway
-	return w.Registry.Confirm(ctx, q, found)
+	return s.Registry.Confirm(ctx, q, found)
 }
 
 func (w *Writer) find(ctx context.Context, lastIndex uint64) (Finding, error) {

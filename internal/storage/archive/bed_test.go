@@ -77,6 +77,8 @@ func (b *bed) Standing(context.Context, string) (archive.Standing, error) {
 	return archive.Standing{Claimed: reach.NextIndex()}, nil
 }
 
+func (b *bed) PassToken(context.Context, string, string, string) error { return nil }
+
 func (b *bed) ConfirmOthers(context.Context, string) (bool, error) { return false, nil }
 
 func (b *bed) Confirm(context.Context, metadata.Question, archive.Finding) error {

@@ -2,6 +2,9 @@ package archive
 
 // A copy that lacks its first epochs would look as if the retention had removed them. So each epoch has a witness of
 // every earlier one, which the retention deletes before it removes that.
+//
+// The retention of v0.5.0 knows no witnesses. But it also leaves an object that it does not know in the epoch's folder. So
+// until format 7 a witnessed epoch gets such a trace. An epoch of which that is left was removed, and a copy lacks it too.
 
 import (
 	"context"
@@ -17,11 +20,10 @@ func (e epochFolder) witness(earlier epochFolder) string {
 	return e.witnesses() + "/" + earlier.String()
 }
 
-// witnessEarlierEpochs waits for format 7, since a writer of v0.5.0 would remove an epoch and leave its witnesses.
+// trace sorts after all else in the folder, so a copy that goes by names takes it last.
+func (e epochFolder) trace() string { return e.String() + "/witnessed" }
+
 func (s *session) witnessEarlierEpochs(ctx context.Context) error {
-	if s.reach().Format < stream.Format7 {
-		return nil
-	}
 	stored, err := listAll(ctx, s.store, "", receipts(parseEpoch))
 	if err != nil {
 		return err
@@ -37,6 +39,11 @@ func (s *session) witnessEarlierEpochs(ctx context.Context) error {
 
 // putWitness takes the witness back if another writer has begun to remove the epoch meanwhile.
 func (s *session) putWitness(ctx context.Context, earlier epochFolder) error {
+	if s.reach().Format < stream.Format7 {
+		if err := put(ctx, s.store, earlier.trace(), nil); err != nil {
+			return err
+		}
+	}
 	if err := put(ctx, s.store, s.witness(earlier), nil); err != nil {
 		return err
 	}
@@ -56,6 +63,9 @@ func (e *epoch) deleteWitnesses(ctx context.Context) error {
 				func(earlier epochFolder) bool { return earlier == e.epochFolder }))
 		}
 	}
+	if err == nil {
+		err = e.store.Delete(ctx, e.trace())
+	}
 	return errors.Join(err, deleteFrom(ctx, e.store, e.witnesses(), parseEpoch, e.witness, all))
 }
 
@@ -63,7 +73,14 @@ func (e *epoch) deleteWitnesses(ctx context.Context) error {
 func (v *verifier) checkWitnesses(ctx context.Context, a *Archive, folder epochFolder) error {
 	witnessed, err := listAll(ctx, a.store, folder.witnesses(), parseEpoch)
 	for _, earlier := range witnessed {
-		if !slices.Contains(a.epochs, earlier) {
+		if slices.Contains(a.epochs, earlier) {
+			continue
+		}
+		removed, err := has(ctx, a.store, earlier.trace())
+		if err != nil {
+			return err
+		}
+		if !removed {
 			v.Problems = append(v.Problems, &DamageError{earlier.String(), fmt.Errorf("all of this epoch is missing. If this is "+
 				"a copy, finish it. To give the epoch up, delete the object %s", folder.witness(earlier))})
 		}

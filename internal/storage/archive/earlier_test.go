@@ -1,12 +1,10 @@
 package archive_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -36,24 +34,30 @@ func TestVerifyNoticesThatACopyLacksAllOfAnEpoch(t *testing.T) {
 func TestVerifyNoticesBeforeFinalizeThatACopyLacksAllOfAnEpoch(t *testing.T) {
 	b := newRestoredBed(t, stream.Format6)
 	b.store.SetObjects(cutCopies(b.store.Objects(), firstEpoch)[" "+firstEpoch])
-	var failure error
 	if b.writeUnregistered() == nil && b.verify().Err() == nil && b.history().Oldest.NextIndex > 1 {
-		failure = fmt.Errorf("the writer and verify pass an archive that now begins at %d", b.history().Oldest.NextIndex)
+		t.Errorf("the writer and verify pass an archive that now begins at %d", b.history().Oldest.NextIndex)
 	}
-	knownbug.Always(t, "Until `finalize`, `verify` passes a copy of an archive that lacks all of its first epochs", failure)
 }
 
 func TestVerifyMissesNoEpochThatTheRetentionHasRemoved(t *testing.T) {
-	b := newRestoredBed(t, stream.Format7)
-	b.log.Grow(20, "a")
-	b.write(retaining(5 * time.Second))
-	if report := b.verify(); len(report.Epochs) != 1 || report.Err() != nil {
-		t.Errorf("%d epochs are left, and verify says %v", len(report.Epochs), report.Err())
+	for _, format := range []stream.Format{stream.Format6, stream.Format7} {
+		b := newRestoredBed(t, format)
+		b.log.Grow(20, "a")
+		b.write(retaining(5 * time.Second))
+		if report := b.verify(); len(report.Epochs) != 1 || report.Err() != nil || hasAny(b.store.Objects(), firstEpoch) {
+			t.Errorf("in format %d, %d epochs are left, and verify says %v", format, len(report.Epochs), report.Err())
+		}
 	}
 }
 
-func TestNoEpochIsWitnessedWhileAWriterOfTheLastReleaseMayRemoveIt(t *testing.T) {
-	if witnesses := newRestoredBed(t, stream.Format6).names("/earlier/"); len(witnesses) > 0 {
-		t.Errorf("the archive has %v", witnesses)
+func TestVerifyMissesNoEpochThatTheLastReleaseHasRemoved(t *testing.T) {
+	b := newRestoredBed(t, stream.Format6)
+	known := firstEpoch + `(.receipt|/(manifest|starts|end|blocks|checkpoints|snapshots|gaps))`
+	b.store.SetObjects(cutCopies(b.store.Objects(), known)[" "+known])
+	b.log.Finalize(stream.Format7)
+	b.log.Grow(1, "a")
+	b.write()
+	if report := b.verify(); len(report.Epochs) != 1 || report.Err() != nil {
+		t.Errorf("%d epochs are left, and verify says %v", len(report.Epochs), report.Err())
 	}
 }

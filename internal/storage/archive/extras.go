@@ -126,12 +126,20 @@ func (s *session) storeReplaced(ctx context.Context, head Head) (err error) {
 		}
 	}
 	if isNews && s.Registry != nil {
-		if noteErr := s.Registry.NoteCopies(ctx, s.id, copied); noteErr != nil {
+		if noteErr := s.noteCopies(ctx, copied); noteErr != nil {
 			return errors.Join(err, noteErr)
 		}
 	}
 	s.copied = copied
 	return err
+}
+
+// noteCopies lets the cores delete some replaced snapshots.
+func (s *session) noteCopies(ctx context.Context, copied []stream.Snapshot) error {
+	if err := s.passToken(ctx, 0); err != nil {
+		return err
+	}
+	return s.Registry.NoteCopies(ctx, s.id, copied)
 }
 
 // storeSnapshot also notes that it was in use by a time.

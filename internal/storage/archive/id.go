@@ -161,6 +161,11 @@ func (w *Writer) admit(ctx context.Context, id string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if place.Marking == MarkedHere || place.Marking == MarkedByOthers { // A clone must not pass for a move.
+		if err := w.refuseIfOutdated(ctx, id); err != nil {
+			return "", err
+		}
+	}
 	switch claimed, err := w.Registry.Admit(ctx, id, place.Marking); {
 	case err == nil:
 		w.claimed.Store(claimed)
@@ -196,7 +201,7 @@ func (w *Writer) create(ctx context.Context) (id string, _ error) {
 	})
 	for _, name := range names {
 		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
-		own := []string{idName, revocationsFolder, sightingsFolder, placesFolder, writersFolder, undoneFolder, spansFolder}
+		own := []string{idName, revocationsFolder, sightingsFolder, placesFolder, writersFolder, undoneFolder, spansFolder, tokensFolder}
 		if !isEpoch && !slices.Contains(own, name) {
 			return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store, name)
 		}

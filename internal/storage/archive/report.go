@@ -49,6 +49,9 @@ func (s *session) noteProgress(ctx context.Context, problem string) error {
 		}
 		s.noted.end = last
 	}
+	if err := s.passToken(ctx, passTokenEvery); err != nil {
+		return err
+	}
 	return s.report(ctx, last, problem)
 }
 

@@ -13,18 +13,18 @@ import (
 )
 
 // answerForAll is answer for a single run.
-func (w *Writer) answerForAll(ctx context.Context) error {
+func (s *session) answerForAll(ctx context.Context) error {
 	const rounds = 2 // The first answer ends those that have grown old, and so brings up their questions.
-	err := w.answer(ctx)
-	for round := 0; round < rounds && err == nil && w.Registry != nil; round++ {
-		asked, unread := w.Registry.ConfirmOthers(ctx, w.id)
+	err := s.answer(ctx)
+	for round := 0; round < rounds && err == nil && s.Registry != nil; round++ {
+		asked, unread := s.Registry.ConfirmOthers(ctx, s.id)
 		if !asked {
 			break
 		}
-		w.answeredAt = time.Now() // It was not away, and its next answer must not end those.
-		err = w.answer(ctx)
+		s.answeredAt = time.Now() // It was not away, and its next answer must not end those.
+		err = s.answer(ctx)
 		if unread != nil {
-			w.logger().Info("the cores delete nothing until another archive's writer follows", "cause", unread)
+			s.logger().Info("the cores delete nothing until another archive's writer follows", "cause", unread)
 			break
 		}
 	}

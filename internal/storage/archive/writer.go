@@ -59,6 +59,7 @@ type Writer struct {
 	unmarked []string
 	// answeredAt is when it last owed the cores no answer.
 	answeredAt time.Time
+	pass       lastPass
 	claim
 }
 
@@ -73,6 +74,8 @@ type Registry interface {
 	Report(ctx context.Context, id string, epoch uint64, reach stream.Header, problem string) error
 	// Standing returns what the cluster holds of an archive, which is nothing unless that is registered.
 	Standing(ctx context.Context, id string) (Standing, error)
+	// PassToken has the log exchange an archive's token for another, or returns ErrTokenPassed.
+	PassToken(ctx context.Context, id, from, to string) error
 	// Confirm answers a question with what the writer has found in its store since. The cores then delete that.
 	Confirm(ctx context.Context, q metadata.Question, found Finding) error
 	// ConfirmOthers answers for the other archives of a cluster in format 6, and reports whether any had a question.
@@ -89,6 +92,11 @@ type Standing struct {
 	Reported bool
 	// Question is zero unless a deletion waits for the writer.
 	Question metadata.Question
+	// HasToken is set for a registered archive from format 7 on. Token is empty until a writer has passed one.
+	HasToken bool
+	Token    string
+	// Replace is the operator's word that the writer's store takes the place of any other copy.
+	Replace bool
 }
 
 func (w *Writer) logger() *slog.Logger { return cmp.Or(w.Logger, slog.New(slog.DiscardHandler)) }
@@ -234,7 +242,7 @@ func (s *session) follow(ctx context.Context, blocks *trouble) error {
 			for began := time.Now(); ; began = time.Now() {
 				err := job()
 				if ctx.Err() != nil || errors.Is(err, errOtherHistory) || errors.Is(err, errRolledBack) ||
-					errors.Is(err, errOtherID) {
+					errors.Is(err, errOtherID) || errors.Is(err, errOutdated) {
 					return err
 				}
 				t.note(err)

@@ -52,6 +52,9 @@ const (
 	// ArchiveServiceReportArchiveProcedure is the fully-qualified name of the ArchiveService's
 	// ReportArchive RPC.
 	ArchiveServiceReportArchiveProcedure = "/tidewater.v1.ArchiveService/ReportArchive"
+	// ArchiveServicePassTokenProcedure is the fully-qualified name of the ArchiveService's PassToken
+	// RPC.
+	ArchiveServicePassTokenProcedure = "/tidewater.v1.ArchiveService/PassToken"
 	// ArchiveServiceConfirmArchiveProcedure is the fully-qualified name of the ArchiveService's
 	// ConfirmArchive RPC.
 	ArchiveServiceConfirmArchiveProcedure = "/tidewater.v1.ArchiveService/ConfirmArchive"
@@ -86,6 +89,8 @@ type ArchiveServiceClient interface {
 	RegisterArchive(context.Context, *connect.Request[v1.RegisterArchiveRequest]) (*connect.Response[v1.RegisterArchiveResponse], error)
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
+	// PassToken exchanges an archive's token, so that no other copy of the archive has it. It needs format 7.
+	PassToken(context.Context, *connect.Request[v1.PassTokenRequest]) (*connect.Response[v1.PassTokenResponse], error)
 	// ConfirmArchive answers an archive's question, and the cores delete what has waited for that.
 	// Only a writer may call it, just after it has read the archive's store.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
@@ -153,6 +158,12 @@ func NewArchiveServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(archiveServiceMethods.ByName("ReportArchive")),
 			connect.WithClientOptions(opts...),
 		),
+		passToken: connect.NewClient[v1.PassTokenRequest, v1.PassTokenResponse](
+			httpClient,
+			baseURL+ArchiveServicePassTokenProcedure,
+			connect.WithSchema(archiveServiceMethods.ByName("PassToken")),
+			connect.WithClientOptions(opts...),
+		),
 		confirmArchive: connect.NewClient[v1.ConfirmArchiveRequest, v1.ConfirmArchiveResponse](
 			httpClient,
 			baseURL+ArchiveServiceConfirmArchiveProcedure,
@@ -189,6 +200,7 @@ type archiveServiceClient struct {
 	listArchives    *connect.Client[v1.ListArchivesRequest, v1.ListArchivesResponse]
 	registerArchive *connect.Client[v1.RegisterArchiveRequest, v1.RegisterArchiveResponse]
 	reportArchive   *connect.Client[v1.ReportArchiveRequest, v1.ReportArchiveResponse]
+	passToken       *connect.Client[v1.PassTokenRequest, v1.PassTokenResponse]
 	confirmArchive  *connect.Client[v1.ConfirmArchiveRequest, v1.ConfirmArchiveResponse]
 	cancelTrim      *connect.Client[v1.CancelTrimRequest, v1.CancelTrimResponse]
 	noteCopies      *connect.Client[v1.NoteCopiesRequest, v1.NoteCopiesResponse]
@@ -228,6 +240,11 @@ func (c *archiveServiceClient) RegisterArchive(ctx context.Context, req *connect
 // ReportArchive calls tidewater.v1.ArchiveService.ReportArchive.
 func (c *archiveServiceClient) ReportArchive(ctx context.Context, req *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error) {
 	return c.reportArchive.CallUnary(ctx, req)
+}
+
+// PassToken calls tidewater.v1.ArchiveService.PassToken.
+func (c *archiveServiceClient) PassToken(ctx context.Context, req *connect.Request[v1.PassTokenRequest]) (*connect.Response[v1.PassTokenResponse], error) {
+	return c.passToken.CallUnary(ctx, req)
 }
 
 // ConfirmArchive calls tidewater.v1.ArchiveService.ConfirmArchive.
@@ -270,6 +287,8 @@ type ArchiveServiceHandler interface {
 	RegisterArchive(context.Context, *connect.Request[v1.RegisterArchiveRequest]) (*connect.Response[v1.RegisterArchiveResponse], error)
 	// ReportArchive says how far an archive reaches. It changes nothing unless that is registered.
 	ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error)
+	// PassToken exchanges an archive's token, so that no other copy of the archive has it. It needs format 7.
+	PassToken(context.Context, *connect.Request[v1.PassTokenRequest]) (*connect.Response[v1.PassTokenResponse], error)
 	// ConfirmArchive answers an archive's question, and the cores delete what has waited for that.
 	// Only a writer may call it, just after it has read the archive's store.
 	ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error)
@@ -333,6 +352,12 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 		connect.WithSchema(archiveServiceMethods.ByName("ReportArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	archiveServicePassTokenHandler := connect.NewUnaryHandler(
+		ArchiveServicePassTokenProcedure,
+		svc.PassToken,
+		connect.WithSchema(archiveServiceMethods.ByName("PassToken")),
+		connect.WithHandlerOptions(opts...),
+	)
 	archiveServiceConfirmArchiveHandler := connect.NewUnaryHandler(
 		ArchiveServiceConfirmArchiveProcedure,
 		svc.ConfirmArchive,
@@ -373,6 +398,8 @@ func NewArchiveServiceHandler(svc ArchiveServiceHandler, opts ...connect.Handler
 			archiveServiceRegisterArchiveHandler.ServeHTTP(w, r)
 		case ArchiveServiceReportArchiveProcedure:
 			archiveServiceReportArchiveHandler.ServeHTTP(w, r)
+		case ArchiveServicePassTokenProcedure:
+			archiveServicePassTokenHandler.ServeHTTP(w, r)
 		case ArchiveServiceConfirmArchiveProcedure:
 			archiveServiceConfirmArchiveHandler.ServeHTTP(w, r)
 		case ArchiveServiceCancelTrimProcedure:
@@ -416,6 +443,10 @@ func (UnimplementedArchiveServiceHandler) RegisterArchive(context.Context, *conn
 
 func (UnimplementedArchiveServiceHandler) ReportArchive(context.Context, *connect.Request[v1.ReportArchiveRequest]) (*connect.Response[v1.ReportArchiveResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.ReportArchive is not implemented"))
+}
+
+func (UnimplementedArchiveServiceHandler) PassToken(context.Context, *connect.Request[v1.PassTokenRequest]) (*connect.Response[v1.PassTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.ArchiveService.PassToken is not implemented"))
 }
 
 func (UnimplementedArchiveServiceHandler) ConfirmArchive(context.Context, *connect.Request[v1.ConfirmArchiveRequest]) (*connect.Response[v1.ConfirmArchiveResponse], error) {

@@ -1,0 +1,144 @@
+package archive
+
+// A clone of a volume has all marks of its original, so only what happens later can part the two. The log therefore names
+// a token, which is an empty object. A writer whose store has that token stores a new one, and has the log exchange the two.
+// Of two copies only one can win that exchange, and the other never gets the new token.
+//
+// The invariant: the cores take a writer's word only from the one line of copies that has had every token.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	tokensFolder = "tokens"
+	// passTokenEvery is how soon a clone of an archive that has a follower is out of date.
+	passTokenEvery = 5 * stream.DeliveryDeadline
+)
+
+// ErrTokenPassed is a Registry's answer if the log names another token than the caller has seen.
+var ErrTokenPassed = errors.New("another writer of the archive has just come first")
+
+var errOutdated = errors.New("another copy of this archive has been written since this one, which is a clone or was put back. " +
+	"The other may have commands that the cores have deleted, so go on with that. If it is gone, run once with --register and " +
+	"--replace. To keep a clone, delete its object 'archive' and use another path")
+
+// token is the name of such an object: an epoch as readers know it, a count, and random text.
+// The numbers rise from each token to the next.
+type token string
+
+const tokenNumbers = 2
+
+// rank returns the part that has the numbers. It sorts as they do.
+func (t token) rank() string { return string(t[:max(strings.LastIndex(string(t), "_"), 0)]) }
+
+func (t token) object() string { return tokensFolder + "/" + string(t) }
+
+func parseToken(name string) (token, bool) {
+	_, ok := splitNumbers(token(name).rank(), tokenNumbers)
+	return token(name), ok
+}
+
+// next returns a successor that no other writer draws.
+func (t token) next(epoch uint64) token {
+	numbers, _ := splitNumbers(t.rank(), tokenNumbers) // They are 0 if there has been no token.
+	return token(joinNumbers(max(numbers[0], epoch), numbers[1]+1) + "_" + rand.Text())
+}
+
+// isHeldBy reports whether a store with some tokens has had t. One of a higher rank is stored only after t was
+// found there, and is all that is left once a restore has taken the log back to t.
+func (t token) isHeldBy(stored []token) bool {
+	return t == "" || slices.ContainsFunc(stored, func(s token) bool { return s == t || s.rank() > t.rank() })
+}
+
+// lastPass is a writer's latest exchange. It outlasts a session.
+type lastPass struct {
+	mu sync.Mutex // guards the fields below, and is held during an exchange
+	// While the log names token, no other copy has been written. So the writer goes on even if its store is put back.
+	token token
+	at    time.Time
+}
+
+// passToken makes all other copies of the archive outdated, unless this one is. It does nothing if the writer's last
+// exchange is younger than maxAge, or if the cluster has no token for the archive.
+func (s *session) passToken(ctx context.Context, maxAge time.Duration) error {
+	if s.Registry == nil {
+		return nil
+	}
+	s.pass.mu.Lock()
+	defer s.pass.mu.Unlock()
+	if time.Since(s.pass.at) < maxAge {
+		return nil
+	}
+	const tries = 4 // Another writer at the same store may come first.
+	var err error
+	for range tries {
+		err = s.tryToPassToken(ctx)
+		if !errors.Is(err, ErrTokenPassed) {
+			break
+		}
+	}
+	if err == nil {
+		s.pass.at = time.Now()
+	}
+	return err
+}
+
+func (s *session) tryToPassToken(ctx context.Context) error {
+	standing, err := s.Registry.Standing(ctx, s.id)
+	if err != nil || !standing.HasToken {
+		return err
+	}
+	if err := s.checkID(ctx); err != nil {
+		return err
+	}
+	stored, err := s.checkToken(ctx, s.id, standing)
+	if err != nil {
+		return err
+	}
+	next := token(standing.Token).next(max(s.Epoch, s.head.Last.Branch.Number))
+	if err := put(ctx, s.store, next.object(), nil); err != nil {
+		return err
+	}
+	if err := s.Registry.PassToken(ctx, s.id, standing.Token, string(next)); err != nil {
+		return err
+	}
+	s.pass.token = next
+	for _, old := range stored {
+		_ = s.store.Delete(ctx, old.object()) // One that stays does no harm, and the next exchange tries again.
+	}
+	return nil
+}
+
+// refuseIfOutdated is for a writer that has yet to store anything.
+func (w *Writer) refuseIfOutdated(ctx context.Context, id string) error {
+	standing, err := w.Registry.Standing(ctx, id)
+	if err == nil && standing.HasToken {
+		_, err = w.checkToken(ctx, id, standing)
+	}
+	return err
+}
+
+// checkToken refuses an outdated copy, and returns the tokens in any other.
+func (w *Writer) checkToken(ctx context.Context, id string, standing Standing) ([]token, error) {
+	stored, err := listAll(ctx, w.Store, tokensFolder, parseToken)
+	named := token(standing.Token)
+	replaces := standing.Replace && w.pass.token == ""
+	if err != nil || replaces || named.isHeldBy(stored) || named == w.pass.token {
+		return stored, err
+	}
+	// An exchange for itself shows that no core was behind, and that no writer has passed the token during the listing.
+	if err := w.Registry.PassToken(ctx, id, standing.Token, standing.Token); err != nil {
+		return nil, err
+	}
+	return nil, &RefusedError{fmt.Errorf("%s: %w", w.Store, errOutdated)}
+}
