@@ -1,5 +1,7 @@
 // Package subscribe reads the stream on behalf of applications: the rules that
 // every subscription keeps, and the caller of the network API.
+//
+// The reasons are in journal/decisions: 0060 and 1101.
 package subscribe
 
 import (
