@@ -56,7 +56,8 @@ type UnknownHistoryError struct {
 
 func (e *UnknownHistoryError) Error() string {
 	return fmt.Sprintf("cannot tell which of the commands before this position the cluster still has (epoch %d, was %d): "+
-		"give the position as it came, with its proof, or else build the state anew from a snapshot or from index 1", e.Epoch, e.Was)
+		"give the position as it came, with its proof, or else build the state anew from a snapshot or from index 1. "+
+		"Before you submit a command again, look for it in the stream", e.Epoch, e.Was)
 }
 
 // RefusalError wraps an *EpochError or an *UnknownHistoryError that rests on forks alone, so a block may yet overrule it.

@@ -25,6 +25,19 @@ func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 	}
 }
 
+// ProveCommand is Prove for a caller that asks after one command, and may submit it again if that is undone.
+// A command that was under way in a crash may be ordered again under a new number, and no name shows whether it is the same.
+// So it counts as undone only if it is from before the history's founding, and that took over no command at its index.
+//
+// restoredBefore is the index after the restored log, or 0 if the history began empty.
+func (l Lineage) ProveCommand(index, epoch, restoredBefore uint64) error {
+	err := Position{Index: index + 1, Epoch: epoch}.Prove(l.Epoch, l.Branch)
+	if err == nil || (epoch < l.Epoch.Number && index >= restoredBefore) {
+		return Final(err)
+	}
+	return &UnknownHistoryError{Was: epoch, Epoch: l.Number()}
+}
+
 // Admits is Prove for a node that is about to serve the block at the position. Without an error, false means not
 // yet: the node may be behind. A position that the lineage Forgets passes, so the block's own must judge it next.
 func (p Position) Admits(epoch stream.Epoch, branch stream.Branch) (bool, error) {
