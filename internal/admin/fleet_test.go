@@ -115,7 +115,7 @@ func (f *fleetRig) serveCore(place int, n *node.Node) {
 		}
 	})
 	view := fleet.NewView(n, fleet.ViewConfig{
-		DataDir: f.dirs[place], Progress: f.stream, Decide: f.log.decide,
+		DataDir: f.dirs[place], Progress: f.stream, Decide: f.log.decide, RestoredBefore: func() uint64 { return 0 },
 		Metadata: func() (metadata.State, <-chan struct{}) {
 			if old := f.lagging[place].Load(); old != nil {
 				return *old, nil

@@ -25,6 +25,7 @@ import (
 	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/rpc"
@@ -85,7 +86,8 @@ func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 	for err == nil {
 		state, changed := v.config.Metadata()
 		epoch, branch := v.config.Lineage()
-		if err := (subscribe.Position{Index: t.Index + 1, Epoch: t.Epoch}).Prove(epoch, branch); err != nil {
+		lineage := history.Lineage{Epoch: epoch, Branch: branch}
+		if err := lineage.ProveCommand(t.Index, t.Epoch, v.config.RestoredBefore()); err != nil {
 			return nil, err
 		}
 		restores := v.countRestores()

@@ -38,6 +38,8 @@ type ViewConfig struct {
 	// ReadIndex also brings the metadata up to date. Lineage returns the history that the log is in.
 	ReadIndex current.ReadFunc
 	Lineage   func() (stream.Epoch, stream.Branch)
+	// RestoredBefore returns the index after the log that the history was restored from, or 0.
+	RestoredBefore func() uint64
 	// Restores returns how many the log has had. It may be nil, for none.
 	Restores func() uint64
 }

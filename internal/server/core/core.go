@@ -207,6 +207,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 	c.fleet = fleet.NewView(c.node, fleet.ViewConfig{
 		DataDir: c.config.Node.DataDir, Progress: c.relay.Progress(), Metadata: c.metadata, Decide: c.decide,
 		ReadIndex: c.readIndex, Lineage: c.lineage, Restores: c.restores,
+		RestoredBefore: func() uint64 { return c.log.Bootstrap().Opener.FirstIndex },
 	})
 	current.Mount(c.node, c.readIndex)
 	c.spreadSeats(c.seats.Load())
