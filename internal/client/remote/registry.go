@@ -287,7 +287,7 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 	shared := max(found, epoch.FirstIndex) // Earlier epochs have what was restored.
 	if reach := min(h.End.NextIndex, shared); reach < claimed {
 		return fmt.Errorf("%s has the cores' commands up to %d, but the archive %s had the commands up to %d. If it was put "+
-			"back to an earlier copy, run 'tidewater archive --register %[3]s'", store, reach-1, registered[i].GetName(), claimed-1)
+			"back to an earlier copy, run 'tidewater archive --register %[3]s --replace'", store, reach-1, registered[i].GetName(), claimed-1)
 	}
 	return h.Trust(ctx, c.credentials)
 }

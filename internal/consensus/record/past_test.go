@@ -148,15 +148,14 @@ func TestEveryHistoryPassesTheNumbersOfAllEarlierOnes(t *testing.T) {
 }
 
 func TestClientIDsRiseAfterARestoreOfFormat6ThatTheAuthorityHasForgotten(t *testing.T) {
-	first := next(t, nil, offersOf(formatted, day1))
-	restored := next(t, nil, offersOf(restoreOf(first, stream.Format6), day1.Add(time.Minute)))
+	restored := next(t, nil, offersOf(restoreOf(ofLastRelease, stream.Format6), day1.Add(time.Minute)))
 	later := next(t, nil, offersOf(formatted, day1.Add(2*time.Minute)))
 	if id := stream.ClientID(later.Epoch.Number) + later.ClientLead(); id <= restored.Opener.LastClient {
 		t.Errorf("ids go on from %d, and have been at %d", id, restored.Opener.LastClient)
 	}
 }
 
-// ofLastRelease is a history that v0.5.0 has begun from an empty log.
+// ofLastRelease is a history that v0.5.0 has begun from an empty log. This release begins none that serves in format 6.
 var ofLastRelease = record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: stream.DrawEpoch(day1, 0), FirstIndex: 1}}
 
 // idsOverlap lets histories take turns for a span in all, and returns an error if two have had the same ids.

@@ -79,7 +79,7 @@ func TestTwoOperatorsShareAnArchiveOnceEachHasRegisteredIt(t *testing.T) {
 	})
 }
 
-const cloneIssue = "A clone of an archive passes for the original on a machine that has written it"
+const cloneIssue = "A clone of an archive that is written before its original takes that one's place"
 
 func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 	var failure error

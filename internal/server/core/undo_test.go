@@ -103,19 +103,28 @@ func TestNoCommandThatComesBackUnderANewEpochIsCalledUndone(t *testing.T) {
 		_, err := c.first(reader, stored)
 		c.must(err) // so the cluster has the very same commands
 
-		_, readErr := c.first(reader, tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
-		_, awaitErr := c.dial().Await(c.ctx, tidewater.Arrival{Index: stored.Index - 1, Epoch: stored.Epoch, Name: "dispatch"})
+		_, err = c.first(reader, tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
 		var needless error
-		for call, err := range map[string]error{"a reader without a proof": readErr, "await": awaitErr} {
-			undo, told := errors.AsType[*tidewater.EpochError](err)
-			switch {
-			case told && undo.FirstIndex == stored.Index-1:
-				needless = errors.Join(needless, fmt.Errorf("%s: %w", call, err))
-			case err == nil, errors.Is(err, tidewater.ErrNotExpected), errors.As(err, new(*tidewater.UnknownHistoryError)):
-			default:
-				t.Errorf("%s: %v", call, err)
-			}
+		undo, told := errors.AsType[*tidewater.EpochError](err)
+		switch {
+		case told && undo.FirstIndex == stored.Index-1:
+			needless = fmt.Errorf("a reader without a proof: %w", err)
+		case err != nil && !errors.As(err, new(*tidewater.UnknownHistoryError)):
+			t.Errorf("a reader without a proof: %v", err)
 		}
-		knownbug.Always(t, "The last commands before a crash that costs disks can be called undone", needless)
+		knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks", needless)
+	})
+}
+
+func TestAwaitCallsNoCommandUndoneThatComesBackUnderANewEpoch(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.advance()
+		stored, _ := c.rename()
+		c.submitApart(c.dial(), 1)
+		_, err := c.dial().Await(c.ctx, tidewater.Arrival{Index: stored.Index - 1, Epoch: stored.Epoch, Name: "dispatch"})
+		if !errors.As(err, new(*tidewater.UnknownHistoryError)) {
+			t.Errorf("got %v", err)
+		}
 	})
 }

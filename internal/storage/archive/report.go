@@ -6,6 +6,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -49,10 +50,11 @@ func (s *session) noteProgress(ctx context.Context, problem string) error {
 		}
 		s.noted.end = last
 	}
-	if err := s.passToken(ctx, passTokenEvery); err != nil {
+	err := s.passToken(ctx, passTokenEvery)
+	if errors.Is(err, errOutdated) {
 		return err
 	}
-	return s.report(ctx, last, problem)
+	return cmp.Or(s.report(ctx, last, problem), err) // A full store takes no token, and the cores must hear of that.
 }
 
 // reaches reports whether one end is at least as far on as another.

@@ -24,9 +24,11 @@ type session struct {
 	// stored says that the session has added a run, and rolledBack that the store has since lost it.
 	stored, rolledBack atomic.Bool
 
-	// told is what the Registry last took from this session, or nil. reporting holds a token during each report.
+	// told is what the Registry last took from this session, or nil. reporting is full during each report.
 	told      *word
 	reporting chan struct{}
+	// passing is full during an exchange of the token, and guards the Writer's pass.
+	passing chan struct{}
 
 	// Each of these belongs to one of the session's jobs.
 	noted     noted
@@ -68,7 +70,7 @@ func (w *Writer) begin(ctx context.Context, current bool) (*session, error) {
 	}
 	s := &session{
 		Writer: w, head: head, scrubbed: pointBefore(head.First), spoiled: map[string]step{},
-		missed: map[stream.Snapshot]time.Time{},
+		missed: map[stream.Snapshot]time.Time{}, passing: make(chan struct{}, 1),
 		extras: map[string]time.Time{}, refilled: map[uint64]bool{}, reporting: make(chan struct{}, 1),
 	}
 	s.epoch, err = loadEpoch(ctx, w.Store, manifest)

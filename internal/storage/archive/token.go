@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"tidewater.example/tidewater/internal/stream"
@@ -62,7 +61,6 @@ func (t token) isHeldBy(stored []token) bool {
 
 // lastPass is a writer's latest exchange. It outlasts a session.
 type lastPass struct {
-	mu sync.Mutex // guards the fields below, and is held during an exchange
 	// While the log names token, no other copy has been written. So the writer goes on even if its store is put back.
 	token token
 	at    time.Time
@@ -74,8 +72,8 @@ func (s *session) passToken(ctx context.Context, maxAge time.Duration) error {
 	if s.Registry == nil {
 		return nil
 	}
-	s.pass.mu.Lock()
-	defer s.pass.mu.Unlock()
+	s.passing <- struct{}{}
+	defer func() { <-s.passing }()
 	if time.Since(s.pass.at) < maxAge {
 		return nil
 	}
@@ -105,7 +103,11 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next := token(standing.Token).next(max(s.Epoch, s.head.Last.Branch.Number))
+	last := token(standing.Token)
+	if last == "" && len(stored) > 0 { // The archive was moved, or registered anew.
+		last = slices.Max(stored)
+	}
+	next := last.next(max(s.Epoch, s.head.Last.Branch.Number))
 	if err := put(ctx, s.store, next.object(), nil); err != nil {
 		return err
 	}
@@ -114,7 +116,9 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 	}
 	s.pass.token = next
 	for _, old := range stored {
-		_ = s.store.Delete(ctx, old.object()) // One that stays does no harm, and the next exchange tries again.
+		if s.store.Delete(ctx, old.object()) != nil {
+			break // Those that stay do no harm, and the next exchange tries again.
+		}
 	}
 	return nil
 }

@@ -1,0 +1,136 @@
+package core_test
+
+// Of two copies of an archive that nothing else tells apart, only one goes on.
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/client/remote"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/storage/archive"
+	"tidewater.example/tidewater/internal/storage/archive/archivetest"
+)
+
+func isOutdated(err error) bool {
+	return isRefusal(err) && strings.Contains(err.Error(), "another copy of this archive has been written")
+}
+
+// followAside runs a writer until the test ends, and sends its error if it ends sooner.
+func (c *cluster) followAside(objects archive.Store, ended chan<- error) {
+	ctx, stop := context.WithCancel(c.ctx)
+	writer, done := c.archiver(objects), make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := writer.Follow(ctx); err != nil {
+			ended <- err
+		}
+	}()
+	c.t.Cleanup(func() {
+		stop()
+		<-done
+	})
+}
+
+func TestACloneWhoseOriginalHasBeenWrittenSinceReleasesNoCommands(t *testing.T) {
+	between := map[string]func(*cluster){"at once": func(*cluster) {}, "after a blackout": func(c *cluster) { c.blackout() }}
+	for name, event := range between {
+		for _, host := range []string{"", "another machine"} {
+			virtual.Run(t, name+" "+host, func(t *testing.T) {
+				c, original := newCluster(t, 1), new(archivetest.Store)
+				c.archiveOnce(original)
+				cloned := clone{copyOf(original), original, host}
+				c.archiveOnce(original)
+				event(c)
+				c.submitApart(c.dial(), 6)
+				c.outliveRetention()
+				for _, register := range []string{"", "main"} {
+					if err := c.archiveAs("archiver", register, cloned); !isOutdated(err) {
+						t.Errorf("with --register %q, the clone's writer says %v", register, err)
+					}
+				}
+				c.must(c.wrongExpiry())
+				c.archiveOnce(original)
+				if c.wrongExpiry() == nil {
+					t.Error("the original's writer releases nothing")
+				}
+			})
+		}
+	}
+}
+
+func TestAFollowerOfAnIdleStreamOutdatesAClone(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		original := c.startArchiving()
+		time.Sleep(time.Minute)
+		cloned := clone{copyOf(original), original, ""}
+		time.Sleep(13 * time.Second)
+		if err := c.archiveAs("archiver", "main", cloned); !isOutdated(err) {
+			t.Errorf("the clone's writer says %v", err)
+		}
+	})
+}
+
+func TestOfFollowersAtEqualCopiesOnlyThoseOfOneGoOn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(original)
+		copies := []archive.Store{original, clone{copyOf(original), original, ""}}
+		ended := []chan error{make(chan error, 2), make(chan error, 2)}
+		for i := range 4 {
+			c.followAside(copies[i%2], ended[i%2])
+		}
+		c.submitApart(c.dial(), 6)
+		c.outliveRetention()
+		winner := min(len(ended[0]), 1)
+		if len(ended[winner]) != 0 || len(ended[1-winner]) != 2 {
+			t.Fatalf("%d writers of the original have ended, and %d of the clone", len(ended[0]), len(ended[1]))
+		}
+		if err := <-ended[1-winner]; !isOutdated(err) {
+			t.Error(err)
+		}
+		if c.wrongExpiry() == nil {
+			t.Error("the others release nothing")
+		}
+		c.checkArchive(copies[winner], 1)
+	})
+}
+
+func TestAnOutdatedCopyGoesOnOnlyIfItReplacesTheOther(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(original)
+		cloned := clone{copyOf(original), original, ""}
+		c.submitApart(c.dial(), 3)
+		c.archiveOnce(original)
+		writer := c.archiver(cloned)
+		writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history", Name: "main", Replace: true}
+		_, err := writer.Once(c.ctx)
+		c.must(err)
+		c.must(c.archiveAs("archiver", "", cloned))
+		c.checkArchive(cloned, 1)
+		if err := c.archiveAs("archiver", "main", original); !isOutdated(err) {
+			t.Errorf("the original's writer says %v", err)
+		}
+	})
+}
+
+func TestAnArchiveKeepsItsPlaceWhenRestoresTakeItsTokenBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(objects)
+		early := c.backUp()
+		for range 3 {
+			c.archiveOnce(objects)
+		}
+		late := c.backUp()
+		c.restoreAndGoOn(early)
+		c.archiveOnce(objects)
+		c.restoreAndGoOn(late)
+		c.archiveOnce(objects)
+	})
+}
