@@ -12,6 +12,8 @@ type Offer struct {
 	Bootstrap Bootstrap
 	// Founder is the id by which a bootstrap record names its log. It is 0 if the core can take none.
 	Founder uint64
+	// Damaged says that its log may have lost something, as an old copy has. It makes no majority.
+	Damaged bool
 	// Cores is its list, and Generation that list's. Voters has a bit for each place that counts for a majority.
 	Cores              [MaxCores]Hint
 	Generation, Voters uint64
@@ -35,7 +37,7 @@ func (o Offer) Append(b []byte) []byte {
 	for _, hint := range o.Cores {
 		b = hint.append(b)
 	}
-	return b
+	return codec.AppendBool(b, o.Damaged)
 }
 
 // ReadOffer reads what Offer.Append wrote.
@@ -48,5 +50,6 @@ func ReadOffer(r *codec.Reader) Offer {
 	for place := range o.Cores {
 		o.Cores[place] = readHint(r)
 	}
+	o.Damaged = r.Bool()
 	return o
 }

@@ -227,8 +227,13 @@ func (m meeting) canFinish(c Bootstrap) bool {
 
 func (m meeting) checkMajority() error {
 	drafted := m.names(func(o Offer) bool { return m.votes(o) && o.Founder != 0 })
-	if len(drafted) >= m.majority() {
+	damaged := m.names(func(o Offer) bool { return m.votes(o) && o.Founder != 0 && o.Damaged })
+	if len(drafted)-len(damaged) >= m.majority() {
 		return nil
+	}
+	if len(damaged) > 0 {
+		return fmt.Errorf("the log of %s is damaged, or is a copy of one that has served since; format or restore those cores again",
+			strings.Join(damaged, ", "))
 	}
 	empty := strings.Join(m.names(func(o Offer) bool { return m.votes(o) && o.Founder == 0 }), ", ")
 	if learners := m.names(func(o Offer) bool { return !m.votes(o) && o.Founder != 0 }); len(learners) > 0 {

@@ -230,6 +230,7 @@ func TestDisksFromBeforeARestoreNeverReachItsClientIDsInFormat6(t *testing.T) {
 func TestAnOfferIsReadAsItWasWritten(t *testing.T) {
 	want := offersOf(restoreOf(next(t, nil, offersOf(formatted, day1)), stream.Latest), day1)[2]
 	want.Generation, want.Latest, want.LeastClient, want.At = 4, record.HistoryID{Rank: 5, Epoch: 6}, 7, ""
+	want.Damaged = true
 	r := codec.NewReader(want.Append(nil))
 	if got := record.ReadOffer(r); got != want || r.Close() != nil {
 		t.Errorf("got %+v, want %+v", got, want)
