@@ -162,7 +162,7 @@ func (n *Node) Offer(clock stream.Time) record.Offer {
 		Latest: f.latest.ID(), Draw: stream.DrawEpoch(clock.UTC(), f.draw), LeastClient: n.seq.LeastClientAfterRestore(),
 	}
 	if f.bootstrap.Waits() && n.Seated() {
-		o.Founder = f.bootstrap.Founders[n.view.Self]
+		o.Founder, o.Damaged = f.bootstrap.Founders[n.view.Self], !n.disk.whole
 	}
 	for place, seat := range list.With(n.me.Spares).Seats {
 		if seat.Role != "" {

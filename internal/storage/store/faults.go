@@ -20,10 +20,15 @@ import (
 	"tidewater.example/tidewater/internal/consensus/record"
 )
 
-// isDamage tells what the disk does not give from a failure of the process, such as a lack of descriptors.
+// IsLoss tells what a data folder has lost from a failure of the process, such as a lack of descriptors.
+func IsLoss(err error) bool { return errors.Is(err, ErrDamaged) || isUnreadable(err) }
+
+func isUnreadable(err error) bool { return vfs.IsFault(err) || errors.Is(err, fs.ErrNotExist) }
+
+// isDamage is IsLoss for the reads and decoders of this package, whose errors have yet to become an ErrDamaged.
 func isDamage(err error) bool {
-	proofs := []error{errChecksum, errBadFrame, codec.ErrMalformed, io.EOF, fs.ErrNotExist}
-	return vfs.IsFault(err) || slices.ContainsFunc(proofs, func(proof error) bool { return errors.Is(err, proof) })
+	proofs := []error{errChecksum, errBadFrame, codec.ErrMalformed, io.EOF}
+	return isUnreadable(err) || slices.ContainsFunc(proofs, func(proof error) bool { return errors.Is(err, proof) })
 }
 
 // faultCounter is the file system through which a log reads, so that no fault goes unseen, whatever is made of it.
