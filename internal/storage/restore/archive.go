@@ -67,7 +67,7 @@ func (s *Source) takeNote(ctx context.Context, objects archive.Store) error {
 	s.lacksNote = err != nil
 	switch {
 	case err == nil:
-		s.Report, s.spans, s.legacy, s.votes, s.Founders = n.report(), n.spans(), n.Legacy, n.Votes, n.Founders
+		s.Report, s.spans, s.legacy, s.votes = n.report(), n.spans(), n.Legacy, n.Votes
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
 		s.Report.Lost = fmt.Errorf("the backup lacks the file %s, so it was not finished, or not copied whole", store.BackupNote)

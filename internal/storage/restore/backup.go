@@ -71,7 +71,7 @@ func (b Backup) Run(ctx context.Context) (store.Report, error) {
 		err = b.Consent.ask(r)
 	}
 	if err == nil {
-		err = noteOf(view, r, store.ReadFounders(b.FS, b.Dir, r.Identity.Cores)).write(ctx, to)
+		err = noteOf(view, r).write(ctx, to)
 	}
 	if err == nil {
 		err = rehearse(ctx, to, r.End)

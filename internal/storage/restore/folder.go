@@ -22,7 +22,6 @@ func OpenFolder(fs vfs.FS, dir string, options store.ViewOptions) (*Source, erro
 	s := &Source{
 		Report: view.Report(), name: dir, spans: view.Spans, legacy: view.Legacy, votes: view.Votes, reader: folderReader{view},
 	}
-	s.Founders = store.ReadFounders(fs, dir, s.Report.Identity.Cores)
 	for _, h := range view.CheckpointHeaders() {
 		read := func(context.Context) (record.Rebase, error) { return view.ReadCheckpoint(h.Number) }
 		s.checkpoints = append(s.checkpoints, checkpoint{endOf(h), read})

@@ -34,9 +34,8 @@ type note struct {
 	Leftover            bool
 	Lost, BadSnapshot   string
 	// A note of v0.4.0 has none of these.
-	Doubt    string       `json:",omitempty"`
-	Votes    []store.Vote `json:",omitempty"`
-	Founders []string     `json:",omitempty"`
+	Doubt string       `json:",omitempty"`
+	Votes []store.Vote `json:",omitempty"`
 }
 
 type notedSpan struct{ First, Oldest, Last header }
@@ -54,12 +53,12 @@ func (h *header) UnmarshalJSON(text []byte) error {
 	return errors.Join(err, in.Close())
 }
 
-func noteOf(v *store.View, r store.Report, founders []string) note {
+func noteOf(v *store.View, r store.Report) note {
 	n := note{
 		Identity: r.Identity, Oldest: header(r.Oldest), Last: header(r.Last), End: header(r.End),
 		Whole: r.Whole, Current: r.Current, Legacy: v.Legacy, Snapshots: r.Snapshots, Stranded: r.Stranded,
 		TrimPoint: r.TrimPoint, Leftover: r.Leftover, Lost: textOf(r.Lost), BadSnapshot: textOf(r.BadSnapshot),
-		Doubt: textOf(r.Doubt), Votes: v.Votes, Founders: founders,
+		Doubt: textOf(r.Doubt), Votes: v.Votes,
 	}
 	for _, s := range v.Spans {
 		n.Spans = append(n.Spans, notedSpan{header(s.First), header(s.Oldest), header(s.Last)})

@@ -2,12 +2,9 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"io"
-	"io/fs"
 	"iter"
 
-	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -19,8 +16,6 @@ import (
 type Source struct {
 	// Report is what it says of itself. Its holes are not known until it is read.
 	Report store.Report
-	// Founders has their addresses, by place, if it knows them. Any in the log overrule these.
-	Founders []string
 
 	name string
 	// spans has the logs that were set aside, and then the log.
@@ -91,5 +86,5 @@ func later(a, b archive.Point) archive.Point {
 
 // isLost tells what a source has lost from a failure to reach it.
 func isLost(err error) bool {
-	return archive.IsLoss(err) || errors.Is(err, store.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || vfs.IsFault(err)
+	return archive.IsLoss(err) || store.IsLoss(err)
 }
