@@ -20,7 +20,7 @@ A follower's clone is thus out of date within about 10 s, also in an idle stream
 
 | option | outcome |
 |---|---|
-| The reported index as the token | It needs no format. But equal copies report equal indexes, an idle stream does not move it, and copying again erases the evidence |
+| The reported index as the token | It needs no format, and serves until `finalize`. But equal copies report equal indexes, and an idle stream does not move it |
 | A random token alone | A restore takes the log's token back, and the archive would be refused. Voiding the token then would let a stale clone win after each blackout |
 | **An epoch, a count and random text** | A higher rank passes too, since it is stored only after the log's token was found. A loser's offer has the winner's rank, and no more |
 | The token inside the three calls that report | No further log entry, but three calls to change. One exchange in 10 s costs little |
@@ -39,4 +39,5 @@ While two copies are equal, neither is "the archive" more than the other. The fi
 delete. Data is lost only if somebody then discards that copy. The other one's writer says so.
 
 **Not covered by that argument:** until `finalize` there is no token, since a core of v0.5.0 could not replay the exchange, and its writers pass none.
+A new writer is then refused only if its store has never reached the last report, so two copies that start level can both go on.
 And a restore to before a clone was made lets that clone pass once more, if it is the first to be written.

@@ -62,6 +62,24 @@ func TestACloneWhoseOriginalHasBeenWrittenSinceReleasesNoCommands(t *testing.T) 
 	}
 }
 
+func TestACloneThatLacksReportedCommandsReleasesNone(t *testing.T) {
+	beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
+		original := new(archivetest.Store)
+		c.archiveOnce(original)
+		cloned := clone{copyOf(original), original, ""}
+		c.submitApart(c.dial(), 3)
+		c.archiveOnce(original)
+		c.submitApart(c.dial(), 3)
+		c.outliveRetention()
+		for _, register := range []string{"", "main"} {
+			if err := c.archiveAs("archiver", register, cloned); !isOutdated(err) {
+				t.Errorf("with --register %q, the clone's writer says %v", register, err)
+			}
+		}
+		c.must(c.wrongExpiry())
+	})
+}
+
 func TestAFollowerOfAnIdleStreamOutdatesAClone(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
