@@ -25,8 +25,8 @@ type Claim struct {
 	// any replica, keeps its place in line or extends its lease. It is then up to the caller to [Client.Withdraw].
 	// Once it is withdrawn, or its lease has ended, a repeat fails with [ErrEnded].
 	//
-	// The table forgets old attempts, and then refuses every ID that is as old. Other IDs than such UUIDs tell no
-	// age, so all of them fail with [ErrInvalid] once more than [MaxEnded] of their attempts have ended.
+	// The table forgets old attempts, and then refuses every such UUID that is as old. Any other ID is remembered until
+	// [MaxEnded] more have ended. After that a Claim that was under way is still refused, but a new one is a new attempt.
 	ID string
 	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
 	// taken, and with [Forever] only the context bounds it.
@@ -65,6 +65,9 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	if err := cmp.Or(r.check(), ctx.Err()); err != nil {
 		return Grant{}, err
 	}
+	if mayBeRepeated(r.ID) && dateOf(r.ID) == 0 {
+		r.BeganMillis = c.wallMillis(ctx)
+	}
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
 	grant, waited, err := c.takeInTurn(ctx, patient, &r)
@@ -83,6 +86,16 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 		c.abandon(request{Op: leave, Name: r.Name, ID: r.ID}, 0, nil)
 	}
 	return grant, err
+}
+
+// wallMillis returns the Unix time. This machine's clock may be slow and the replica behind, so it takes the later.
+func (c *Client) wallMillis(ctx context.Context) uint64 {
+	ms := time.Now().UnixMilli()
+	_ = c.replica.Await(ctx, func(p replica.Progress) bool { // The request reports a replica that has ended.
+		ms = max(ms, p.Time.UnixMilli())
+		return true
+	})
+	return uint64(max(ms, 1))
 }
 
 // takeInTurn also reports whether its patience ended in a wait, and not in a request.

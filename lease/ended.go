@@ -1,7 +1,8 @@
 package lease
 
 // An attempt that has ended is never granted again, although a call that still waits, or a request that was held up at
-// another replica, may repeat it. The table cannot remember them all, so forgetting one refuses every id that is as old.
+// another replica, may repeat it. The table cannot remember them all, so forgetting one refuses every request that is as old.
+// A UUID of version 7 tells the age of its attempt. With any other id, a request tells that of its call.
 // Stored logs rest on each bound in this file.
 
 import (
@@ -34,7 +35,7 @@ const (
 var (
 	errAttemptEnded = fmt.Errorf("%w: the attempt with this id was withdrawn, or has had its lease", ErrEnded)
 	errTooOld       = fmt.Errorf("%w, or may have: attempts as old as this id are forgotten; make a new one, by a clock that is right", ErrEnded)
-	errUndated      = fmt.Errorf("%w: the id must be a UUID of version 7, since too many attempts with other ids have ended to remember them", ErrInvalid)
+	errCallTooOld   = fmt.Errorf("%w, or may have: attempts that ended since this call began are forgotten; make a new one", ErrEnded)
 
 	uuid7 = regexp.MustCompile(`^[[:xdigit:]]{8}-[[:xdigit:]]{4}-7[[:xdigit:]]{3}-[89abAB][[:xdigit:]]{3}-[[:xdigit:]]{12}$`)
 )
@@ -73,16 +74,16 @@ func (t *Table) admit(r request, e *entry, wall time.Time) error {
 	case t.ended6.Expired.count()[digestOf(r.Name, r.ID)] > 0:
 		return errAttemptEnded
 	}
-	return cmp.Or(t.ended.check(r.Name, r.ID), t.ended.checkRoom(r.ID, wall))
+	return cmp.Or(t.ended.check(r), t.ended.checkRoom(r.ID, wall))
 }
 
-// ended are the attempts that have. Those whose ids have no date are all equally old, so they are kept apart.
+// ended are the attempts that have. Those whose ids have no date are kept apart, under the time of their end.
 type ended struct {
 	Dated   endings `json:"dated,omitzero"`
 	Undated endings `json:"undated,omitzero"`
 }
 
-// endings refuse each attempt that was ever added: it is in List, or is dated before Horizon.
+// endings account for each attempt that was ever added: it is in List, or is dated before Horizon.
 type endings struct {
 	// List is sorted.
 	List    []ending `json:"attempts,omitempty"`
@@ -98,27 +99,36 @@ func (a ending) compare(b ending) int {
 	return cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(a.Digest, b.Digest))
 }
 
-// find returns an attempt's ending, and the endings among which it belongs.
-func (e *ended) find(name, id string) (ending, *endings) {
-	one := ending{dateOf(id), digestOf(name, id)}
+// check refuses a request whose attempt has ended, or is as old as one that is forgotten.
+func (e *ended) check(r request) error {
+	one := ending{dateOf(r.ID), digestOf(r.Name, r.ID)}
 	if one.Date == 0 {
-		return one, &e.Undated
+		return e.checkUndated(one.Digest, r.BeganMillis)
 	}
-	return one, &e.Dated
-}
-
-func (e *ended) check(name, id string) error {
-	one, among := e.find(name, id)
-	_, found := slices.BinarySearchFunc(among.List, one, ending.compare)
+	_, found := slices.BinarySearchFunc(e.Dated.List, one, ending.compare)
 	switch {
 	case found:
 		return errAttemptEnded
-	case one.Date >= among.Horizon:
-		return nil
-	case one.Date == 0:
-		return errUndated
+	case one.Date < e.Dated.Horizon:
+		return errTooOld
 	}
-	return errTooOld
+	return nil
+}
+
+// checkUndated refuses every call that was under way when a forgotten attempt ended.
+// A later call with that attempt's id cannot be told from one with a fresh id, and passes.
+func (e *ended) checkUndated(digest, began uint64) error {
+	switch {
+	case e.Undated.has(digest):
+		return errAttemptEnded
+	case began != 0 && began < uint64(e.Undated.Horizon):
+		return errCallTooOld
+	}
+	return nil
+}
+
+func (e *endings) has(digest uint64) bool {
+	return slices.ContainsFunc(e.List, func(one ending) bool { return one.Digest == digest })
 }
 
 // checkRoom refuses an id from the future, if those have used up their share of the table.
@@ -135,15 +145,27 @@ func (e *ended) checkRoom(id string, wall time.Time) error {
 		ErrInvalid, time.UnixMilli(date).UTC().Format(time.RFC3339))
 }
 
-func (e *ended) add(name, id string) {
-	one, among := e.find(name, id)
-	i, found := slices.BinarySearchFunc(among.List, one, ending.compare)
-	if found || one.Date < among.Horizon || !mayBeRepeated(id) {
+// add takes an attempt, and when it ends by the cores' wall clocks.
+func (e *ended) add(name, id string, wall time.Time) {
+	one := ending{dateOf(id), digestOf(name, id)}
+	switch {
+	case !mayBeRepeated(id):
+	case one.Date != 0:
+		e.Dated.add(one)
+	case !e.Undated.has(one.Digest):
+		one.Date = max(wall.UnixMilli(), e.Undated.Horizon)
+		e.Undated.add(one)
+	}
+}
+
+func (e *endings) add(one ending) {
+	i, found := slices.BinarySearchFunc(e.List, one, ending.compare)
+	if found || one.Date < e.Horizon {
 		return
 	}
-	among.List = slices.Insert(among.List, i, one)
-	if len(among.List) > MaxEnded {
-		among.forgetBefore(among.List[0].Date + 1)
+	e.List = slices.Insert(e.List, i, one)
+	if len(e.List) > MaxEnded {
+		e.forgetBefore(e.List[0].Date + 1)
 	}
 }
 

@@ -1,13 +1,14 @@
 package lease_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
 
@@ -17,6 +18,11 @@ const hour, day = 3_600_000, 24 * 3_600_000
 func dated(ms, n int) string {
 	date := at(ms).UnixMilli()
 	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", date>>16, date&0xffff, n)
+}
+
+// waitSince is wait in a call that began at some time.
+func waitSince(ms int, id string) string {
+	return fmt.Sprintf(`%s,"began_ms":%d}`, strings.TrimSuffix(wait(id), "}"), at(ms).UnixMilli())
 }
 
 func apply7(table *lease.Table, ms int, data string) error {
@@ -52,14 +58,12 @@ func TestForgettingAnAttemptRefusesIt(t *testing.T) {
 // The tables are loaded full, since a request for each attempt would take seconds.
 func TestAFullTableRefusesWhatItForgets(t *testing.T) {
 	for kind, c := range map[string]struct {
-		date         int64
-		ended, fresh string
-		want         error
+		ended, repeat, fresh string
 	}{
-		"dated":   {at(0).UnixMilli(), dated(0, 1), "x", lease.ErrEnded},
-		"undated": {0, "x", dated(0, 1), lease.ErrInvalid},
+		"dated":   {dated(0, 1), wait(dated(0, 1)), "x"},
+		"undated": {"x", waitSince(0, "x"), dated(0, 1)},
 	} {
-		table := full(t, kind, c.date, lease.MaxEnded)
+		table := full(t, kind, at(0).UnixMilli(), lease.MaxEnded)
 		if err := apply7(table, 0, withdraw(c.ended)); err != nil {
 			t.Fatal(err)
 		}
@@ -67,7 +71,7 @@ func TestAFullTableRefusesWhatItForgets(t *testing.T) {
 			t.Errorf("%s: the table has %d bytes", kind, len(saved))
 		}
 		table = reloaded(t, table)
-		if got := apply7(table, 0, wait(c.ended)); !errors.Is(got, c.want) {
+		if got := apply7(table, 0, c.repeat); !errors.Is(got, lease.ErrEnded) {
 			t.Errorf("%s: the withdrawn attempt got %v", kind, got)
 		}
 		if got := apply7(table, 0, wait(c.fresh)); got != nil {
@@ -145,9 +149,47 @@ func TestAFastClockHasNoOtherCallerRefused(t *testing.T) {
 }
 
 func TestAFreshIDOfAnyFormIsGranted(t *testing.T) {
-	table := full(t, "undated", 0, lease.MaxEnded)
-	if err := apply7(table, 0, withdraw("the last")); err != nil {
-		t.Fatal(err)
+	table := full(t, "undated", at(0).UnixMilli(), lease.MaxEnded)
+	for _, s := range []step{
+		{5, withdraw("the last"), nil}, {5, waitSince(1, "the last"), lease.ErrEnded}, {5, wait("the last"), lease.ErrEnded},
+		{5, waitSince(0, "held up"), lease.ErrEnded},
+		{5, wait("fresh"), nil}, {5, waitSince(0, "fresh"), nil}, {5, withdraw("fresh"), nil},
+		{5, waitSince(1, "another"), nil},
+	} {
+		if got := apply7(table, s.ms, s.data); !errors.Is(got, s.want) {
+			t.Errorf("%s: got %v, want %v", s.data, got, s.want)
+		}
+		table = reloaded(t, table)
 	}
-	knownbug.Always(t, "Ids of lease attempts that are no UUIDs of version 7 stop working for good", apply7(table, 0, wait("fresh")))
+}
+
+func TestAnUnreadableStartOfACallIsIgnored(t *testing.T) {
+	const request = `{"lease":"acquire","name":"a","holder":"ada","ttl_ms":1000,"began_ms":"noon"}`
+	if err := new(lease.Table).Apply(tidewater.Command{Index: 1, Time: at(0), LeaseTime: at(0), Format: 6, Data: []byte(request)}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAClaimThatIsHeldUpUntilItsAttemptIsForgottenTakesNothing(t *testing.T) {
+	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+		claim := lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "5c1e"}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		s.cut.Store(true)
+		_, _ = client.Claim(ctx, claim)
+
+		// The attempt is withdrawn at another replica, and so many end after it that the table forgets.
+		forgotten := fmt.Appendf(nil, `{"format7":true,"leases":[],"ended":{"undated":{"horizon":%d}}}`, time.Now().UnixMilli())
+		if err := s.table.UnmarshalJSON(forgotten); err != nil {
+			t.Fatal(err)
+		}
+		s.resume()
+		if l, held := s.lease(); held {
+			t.Errorf("it has got %+v", l)
+		}
+		claim.ID = "5c1f"
+		if _, err := client.Claim(t.Context(), claim); err != nil {
+			t.Errorf("a new attempt gets %v", err)
+		}
+	})
 }

@@ -65,7 +65,7 @@ func (t *Table) withdraw6(r request, e *entry, command tidewater.Command) {
 	case e == nil:
 		return
 	case e.ID == r.ID:
-		t.vacate(e, leaseTime(command.LeaseTime, command.Time))
+		t.vacate(e, leaseTime(command.LeaseTime, command.Time), command.Time)
 	default:
 		e.dropID(r.ID)
 		e.reschedule()

@@ -43,6 +43,8 @@ type request struct {
 	ID string `json:"id,omitempty"`
 	// TurnMillis, unless 0, asks for a place in line. It is how long the caller may need to claim a free name.
 	TurnMillis uint64 `json:"turn_ms,omitempty"`
+	// BeganMillis, unless 0, is the Unix time at which the call began that makes this request. See ended.go.
+	BeganMillis uint64 `json:"began_ms,omitempty"`
 }
 
 func millis(d time.Duration) uint64 { return uint64(max(d.Milliseconds(), 0)) }
@@ -80,6 +82,7 @@ func parseRequest(data []byte) (r request, err error) {
 	if err != nil {
 		return r, err
 	}
+	_ = m.read("began_ms", (*integer)(&r.BeganMillis)) // Stored logs may have anything under that name.
 	return r, r.check()
 }
 

@@ -139,7 +139,7 @@ func (t *Table) expire(e *entry) {
 	}
 	expired := e.Lease
 	t.ended6.noteExpiry(e)
-	t.vacate(e, e.end())
+	t.vacate(e, e.end(), e.Expires)
 	if t.OnExpire != nil {
 		t.OnExpire(expired)
 	}
@@ -195,13 +195,13 @@ func (t *Table) withdraw(r request, e *entry, command tidewater.Command) error {
 			return err
 		}
 	}
-	t.ended.add(r.Name, r.ID)
+	t.ended.add(r.Name, r.ID, command.Time)
 	if e == nil {
 		return nil
 	}
 	e.dropID(r.ID)
 	if e.ID == r.ID {
-		t.vacate(e, command.LeaseTime)
+		t.vacate(e, command.LeaseTime, command.Time)
 	} else {
 		e.moveUp(command.LeaseTime)
 		t.settle(e)
@@ -225,7 +225,7 @@ func (t *Table) release(r request, e *entry, command tidewater.Command) error {
 		return ErrEnded
 	}
 	void := e.Void
-	t.vacate(e, leaseTime(command.LeaseTime, command.Time))
+	t.vacate(e, leaseTime(command.LeaseTime, command.Time), command.Time)
 	t.note(change{index: command.Index, name: r.Name})
 	if void { // Its holder has stopped, but cannot be told that the lease lasted.
 		return ErrEnded
@@ -318,10 +318,10 @@ func (t *Table) remove(e *entry) {
 	heap.Remove(&t.byEnd, e.place)
 }
 
-// vacate ends an entry's lease, and from format 7 on the attempt that got it.
-func (t *Table) vacate(e *entry, at time.Time) {
+// vacate ends an entry's lease, and from format 7 on the attempt that got it. It takes the lease time and the wall's.
+func (t *Table) vacate(e *entry, at, wall time.Time) {
 	if t.format7 && mayBeRepeated(e.ID) {
-		t.ended.add(e.Name, e.ID)
+		t.ended.add(e.Name, e.ID, wall)
 		e.dropID(e.ID)
 	}
 	e.Lease, e.ID, e.Void, e.Freed = Lease{Name: e.Name}, "", false, at

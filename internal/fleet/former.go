@@ -1,7 +1,7 @@
 package fleet
 
 // Format 2 kept the roster in a file on each core. A core proposes what its file holds, and then removes it.
-// A restore that has the authority at hand leaves such a file too, with the receivers that the backup may lack.
+// A restore by v0.5.0 that had the authority at hand left such a file too, with the receivers that the backup may lack.
 
 import (
 	"context"
@@ -15,7 +15,6 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/bounded"
-	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -25,19 +24,6 @@ const (
 	FormerRosterFile = "roster.json"
 	maxRosterBytes   = 256 << 20
 )
-
-// LeaveRoster has the core that starts in a folder expect some receivers, unless they were retired.
-func LeaveRoster(dataDir string, receivers []string) error {
-	var stored v1.FleetResponse
-	for _, name := range receivers {
-		stored.Roster = append(stored.Roster, entryOf(name, 1))
-	}
-	text, err := protojson.Marshal(&stored)
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFile(filepath.Join(dataDir, FormerRosterFile), text)
-}
 
 // inherit reads the file. A core can do without: the others have copies, and receivers report.
 func (v *View) inherit() {

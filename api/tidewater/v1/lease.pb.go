@@ -106,7 +106,7 @@ type AcquireRequest struct {
 	Wait *durationpb.Duration `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// A fresh UUID of version 7 for each attempt. The call can then be repeated: it keeps its place in line,
 	// or renews its lease as Renew does. Without one, a call that fails leaves the line. Other ids, of up
-	// to 1,024 bytes, work only until 262,144 attempts with such ids have ended.
+	// to 1,024 bytes, work too, but a new call with one starts a new attempt once 262,144 more have ended.
 	Id            string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
