@@ -24,13 +24,7 @@ contents:
   - {src: debian/sysctl.conf, dst: /usr/lib/sysctl.d/60-tidewater.conf, file_info: *text}
   - {src: debian/lintian-overrides, dst: /usr/share/lintian/overrides/tidewater, file_info: *text}
   - {src: debian/copyright, dst: /usr/share/doc/tidewater/, file_info: *text}
-  # The pages lie as in the repository, so that the links between them work.
-  - {src: ../*.md, dst: /usr/share/doc/tidewater/, file_info: *text}
-  - {src: ../docs/*.md, dst: /usr/share/doc/tidewater/docs/, file_info: *text}
-  - {src: ../journal, dst: /usr/share/doc/tidewater/journal, type: tree}
-  - {src: ../bench/peers/README.md, dst: /usr/share/doc/tidewater/bench/peers/, file_info: *text}
-  - {src: alerts.yml, dst: /usr/share/doc/tidewater/, file_info: *text}
-  - {src: prometheus.yml, dst: /usr/share/doc/tidewater/, file_info: *text}
+  - {src: "${BUILD}/doc", dst: /usr/share/doc/tidewater, expand: true, type: tree}
 scripts:
   postinstall: debian/postinst
   preremove: debian/prerm

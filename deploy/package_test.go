@@ -34,10 +34,11 @@ func TestPackage(t *testing.T) {
 	run("", "test", "!", "-e", root+"/lib")
 	run("bbr", "cat", root+"/usr/lib/sysctl.d/60-tidewater.conf")
 	for _, l := range brokenLinks(t, root+"/usr/share/doc/tidewater") {
-		if strings.HasSuffix(l.file, ".md") {
-			t.Errorf("the package lacks %s#%s, to which %s links", l.file, l.anchor, l.page)
-		}
+		t.Errorf("the package lacks %s#%s, to which %s links", l.file, l.anchor, l.page)
 	}
+	run("service SubmitService", "cat", root+"/usr/share/doc/tidewater/api/tidewater/v1/submit.proto")
+	run("", "test", "!", "-e", root+"/usr/share/doc/tidewater/journal")
+	run(`^(0\.[1-9]|[1-9])`, "dpkg-deb", "--field", deb, "Version")
 	for _, instance := range []string{"core", "receiver"} {
 		run("^$", "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "tidewater@"+instance+".service")
 	}
