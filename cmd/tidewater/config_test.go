@@ -68,20 +68,24 @@ func TestConfigFileNamedInEnvironment(t *testing.T) {
 func TestBadConfigNamesTheCause(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	for file, cause := range map[string]string{
-		sampleConfig + "fanout: 6\n":                            `"fanout"`,
-		sampleConfig + "data-dir: /other\n":                     "already defined",
-		sampleConfig + "---\nlisten: a:1\n":                     "one YAML document",
-		sampleConfig + "listen: {host: a}\n":                    "line 9",
-		strings.Replace(sampleConfig, "2 GB", "1,5 TB", 1):      "not a size",
-		strings.Replace(sampleConfig, "2 GB", "500", 1):         "unit",
-		strings.Replace(sampleConfig, "72h", "-1h", 1):          "negative",
-		strings.Replace(sampleConfig, "72h", "3", 1):            "not a duration such as",
-		strings.Replace(sampleConfig, "72h", "999999w", 1):      "not a duration such as",
-		strings.Replace(sampleConfig, "b:7400", "b", 1):         "not a host:port",
-		strings.Replace(sampleConfig, "data-dir", "#no", 1):     "--data-dir",
-		"```yaml\n" + sampleConfig:                              "Markdown fence",
-		strings.Replace(sampleConfig, "dir: ", "dir:\u00a0", 1): "no-break space",
-		"credentials = a\n":                                     "flag: value",
+		sampleConfig + "fanout: 6\n":                                 `"fanout"`,
+		sampleConfig + "data-dir: /other\n":                          "already defined",
+		sampleConfig + "---\nlisten: a:1\n":                          "one YAML document",
+		sampleConfig + "listen: {host: a}\n":                         "line 9",
+		strings.Replace(sampleConfig, "2 GB", "1,5 TB", 1):           "not a size",
+		strings.Replace(sampleConfig, "2 GB", "500", 1):              "unit",
+		strings.Replace(sampleConfig, "72h", "-1h", 1):               "negative",
+		strings.Replace(sampleConfig, "72h", "3", 1):                 "not a duration such as",
+		strings.Replace(sampleConfig, "72h", "999999w", 1):           "not a duration such as",
+		strings.Replace(sampleConfig, "b:7400", "b", 1):              "not a host:port",
+		strings.Replace(sampleConfig, "data-dir", "#no", 1):          "--data-dir",
+		"```yaml\n" + sampleConfig:                                   "Markdown fence",
+		strings.Replace(sampleConfig, "dir: ", "dir:\u00a0", 1):      "no-break space",
+		sampleConfig + "listen: [::]:7400\n":                         "line 9 has an IPv6 address; put it in quotes",
+		strings.Replace(sampleConfig, "b:7400", "[fd00::1]:7400", 1): "line 6 has an IPv6 address",
+		sampleConfig + "retain-past-snapshot: of\n":                  "no or off",
+		sampleConfig + "log-format: xml\n":                           "must be one of",
+		"credentials = a\n":                                          "flag: value",
 	} {
 		if _, err := parseCore(t, file); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want an error that says %q", err, cause)

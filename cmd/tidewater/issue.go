@@ -19,7 +19,7 @@ type issueCommand struct {
 	authorityFlag
 	requestFlag
 	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
-	Names []string      `arg:"" name:"name" help:"The holders' names."`
+	Names nameList      `arg:"" name:"name" help:"The holders' names."`
 	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out, and without --renew those that have credentials." placeholder:"N"`
 	Valid time.Duration `help:"How long the credentials last." default:"365d"`
 	Host  []string      `help:"A further host name or IP address for a node's certificate, for curl and browsers."`

@@ -125,6 +125,29 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 	}
 }
 
+// withoutBlankEnd leaves out the blank lines that follow the last command, as editors leave them.
+// So it holds a blank line back until a command follows. An input of nothing else is a list of empty commands.
+func withoutBlankEnd(lines iter.Seq2[[]byte, error]) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		held, begun := 0, false
+		for line, err := range lines {
+			if err == nil && len(line) == 0 && begun {
+				held++
+				continue
+			}
+			for ; held > 0; held-- {
+				if !yield([]byte{}, nil) {
+					return
+				}
+			}
+			begun = begun || len(line) > 0
+			if !yield(line, err) {
+				return
+			}
+		}
+	}
+}
+
 // keyed is a command to submit.
 type keyed struct {
 	key  string

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"os"
@@ -62,6 +63,18 @@ func TestLinesAreReadAsSavedOrRefused(t *testing.T) {
 		if !slices.Equal(got, c.want) || !errors.Is(last, c.err) {
 			t.Errorf("%s: got %q and %v, want %q and %v", name, got, last, c.want, c.err)
 		}
+	}
+}
+
+func TestBlankLinesAtTheEndAreNoCommands(t *testing.T) {
+	for input, want := range map[string]string{
+		"a\n\n": `["a"]`, "a\r\n\r\n\r\n": `["a"]`, "\na\n\n\nb\n": `["" "a" "" "" "b"]`, "\n": `[""]`, "a\n \n": `["a" " "]`,
+	} {
+		var got []string
+		for command, err := range withoutBlankEnd(lines(strings.NewReader(input))) {
+			got = append(got, string(must(command, err)(t)))
+		}
+		equal(t, input, fmt.Sprintf("%q", got), want)
 	}
 }
 

@@ -118,6 +118,7 @@ func newParser(ctx context.Context, line *commandLine) *kong.Kong {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": "tidewater " + version.String()},
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
+		kong.KindMapper(reflect.Bool, switchMapper{}),
 		decimal.Flags(),
 		kong.Configuration(readConfigFile),
 		kong.BindTo(ctx, (*context.Context)(nil)),

@@ -15,18 +15,18 @@ import (
 
 // nodeFlags are what any node needs.
 type nodeFlags struct {
-	Credentials  string     `help:"The node's credentials file. A renewal of it is picked up without a restart." required:"" type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
-	Cores        addresses  `help:"The cores' addresses. A core needs all, in the order given to \"tidewater init\"; a receiver needs any." required:"" placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
-	Listen       string     `help:"Where to listen. Default: all interfaces, on a core's port in --cores or a receiver's 7400." placeholder:"HOST:PORT" env:"TIDEWATER_LISTEN"`
-	Advertise    string     `help:"Where others reach the node. Default: a core's address in --cores, or a receiver's own address on its route to them." placeholder:"HOST:PORT" env:"TIDEWATER_ADVERTISE"`
-	Zone         string     `help:"A name for the place where the node is, such as its region. The same name on all nodes there. Default: the one in its credentials, or else it is inferred." placeholder:"NAME" env:"TIDEWATER_ZONE"`
-	HealthListen string     `help:"Also answer /healthz and /readyz here, in plain HTTP and to anyone. Default: nowhere." placeholder:"HOST:PORT" env:"TIDEWATER_HEALTH_LISTEN"`
-	LogLevel     slog.Level `help:"debug, info, warn or error." default:"info" env:"TIDEWATER_LOG_LEVEL"`
-	LogFormat    string     `help:"text or json." enum:"text,json" default:"text" env:"TIDEWATER_LOG_FORMAT"`
+	Credentials  string    `help:"The node's credentials file. A renewal of it is picked up without a restart." required:"" type:"path" placeholder:"FILE" env:"TIDEWATER_CREDENTIALS"`
+	Cores        addresses `help:"The cores' addresses. A core needs all, in the order given to \"tidewater init\"; a receiver needs any." required:"" placeholder:"HOST:PORT,..." env:"TIDEWATER_CORES"`
+	Listen       string    `help:"Where to listen. Default: all interfaces, on a core's port in --cores or a receiver's 7400." placeholder:"HOST:PORT" env:"TIDEWATER_LISTEN"`
+	Advertise    string    `help:"Where others reach the node. Default: a core's address in --cores, or a receiver's own address on its route to them." placeholder:"HOST:PORT" env:"TIDEWATER_ADVERTISE"`
+	Zone         string    `help:"A name for the place where the node is, such as its region. The same name on all nodes there. Default: the one in its credentials, or else it is inferred." placeholder:"NAME" env:"TIDEWATER_ZONE"`
+	HealthListen string    `help:"Also answer /healthz and /readyz here, in plain HTTP and to anyone. Default: nowhere." placeholder:"HOST:PORT" env:"TIDEWATER_HEALTH_LISTEN"`
+	LogLevel     logLevel  `help:"debug, info, warn or error." default:"info" env:"TIDEWATER_LOG_LEVEL"`
+	LogFormat    anyCase   `help:"text or json." enum:"text,json" default:"text" env:"TIDEWATER_LOG_FORMAT"`
 }
 
 func (f nodeFlags) config(dataDir string) (node.Config, error) {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
+	options := &slog.HandlerOptions{Level: slog.Level(f.LogLevel)}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if f.LogFormat == "json" {
 		handler = slog.NewJSONHandler(os.Stderr, options)

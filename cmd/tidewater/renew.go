@@ -15,7 +15,7 @@ import (
 type renewCommand struct {
 	authorityFlag
 	clusterFlags
-	Names   []string      `arg:"" name:"name" optional:"" help:"Whose certificates to renew. Default: all in the authority's folder that are neither revoked nor expired."`
+	Names   nameList      `arg:"" name:"name" optional:"" help:"Whose certificates to renew. Default: all in the authority's folder that are neither revoked nor expired."`
 	Valid   time.Duration `help:"How long they last from now. Default: as long as each did before."`
 	Expired bool          `help:"Also renew all that have expired."`
 }

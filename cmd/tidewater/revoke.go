@@ -14,7 +14,7 @@ import (
 type revokeCommand struct {
 	authorityFlag
 	clusterFlags
-	Names      []string `arg:"" name:"name" optional:"" help:"Whose credentials to revoke: all that were issued to them so far. With no name, the earlier revocations are sent again."`
+	Names      nameList `arg:"" name:"name" optional:"" help:"Whose credentials to revoke: all that were issued to them so far. With no name, the earlier revocations are sent again."`
 	KeepLatest bool     `help:"Spare the credentials that were issued last, so that a holder can be renewed first and never stop."`
 }
 

@@ -15,7 +15,7 @@ import (
 
 type expectCommand struct {
 	clusterFlags
-	Names []string `arg:"" name:"name" help:"A receiver's name, NODE/SUBSCRIPTION or NODE/SUBSCRIPTION/WORKER. Whatever has run is expected already."`
+	Names nameList `arg:"" name:"name" help:"A receiver's name, NODE/SUBSCRIPTION or NODE/SUBSCRIPTION/WORKER. Whatever has run is expected already."`
 	Count int      `help:"Expect so many, numbered as by \"tidewater issue\"." placeholder:"N"`
 }
 
@@ -39,7 +39,7 @@ func atNumbered(names []string, count int) (all []string) {
 
 type retireCommand struct {
 	clusterFlags
-	Names []string `arg:"" name:"name" help:"A receiver's name, NODE/SUBSCRIPTION/WORKER, or NODE/SUBSCRIPTION, which takes all its workers and excuses the node from it. Whatever still runs is declared again."`
+	Names nameList `arg:"" name:"name" help:"A receiver's name, NODE/SUBSCRIPTION/WORKER, or NODE/SUBSCRIPTION, which takes all its workers and excuses the node from it. Whatever still runs is declared again."`
 	Count int      `help:"Retire so many, numbered as by \"tidewater issue\"." placeholder:"N"`
 }
 

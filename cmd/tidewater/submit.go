@@ -120,7 +120,7 @@ func (c *submitCommand) input(ctx context.Context, credentialsFile string) (iter
 		if c.JSON {
 			return commandsOfJSON(r, key)
 		}
-		return withKey(key, lines(r))
+		return withKey(key, withoutBlankEnd(lines(r)))
 	}
 	credentials, err := identity.Load(credentialsFile)
 	if err != nil {

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+)
+
+func TestSettingsAsPeopleSpellThem(t *testing.T) {
+	for settings, want := range map[string]string{
+		"": "false INFO text",
+		"retain-past-snapshot: off\nlog-level: warning\nlog-format: JSON\n": "false WARN json",
+		"retain-past-snapshot: On\nlog-level: WARN\nlog-format: json\n":     "true WARN json",
+	} {
+		c, err := parseCore(t, sampleConfig+settings)
+		equal(t, settings, fmt.Sprintf("%t %v %s %v", c.RetainPastSnapshot, slog.Level(c.LogLevel), c.LogFormat, err), want+" <nil>")
+	}
+}
+
+func TestAListOfNamesFromWindows(t *testing.T) {
+	for want, given := range map[string][]string{
+		`["a" "b/app"]`: {"\ufeffa\r", "b/app\r", "\r"},
+		`["\r"]`:        {"\r"},
+	} {
+		var line commandLine
+		must(newParser(t.Context(), &line).Parse(append([]string{"expect"}, given...)))(t)
+		equal(t, "names", fmt.Sprintf("%q", line.Expect.Names), want)
+	}
+}
