@@ -1014,7 +1014,9 @@ type Agreement struct {
 	// The latest format that all archives' writers read which now fetch blocks from this core, or 0 if none does.
 	WritersReadFormat uint32 `protobuf:"varint,53,opt,name=writers_read_format,json=writersReadFormat,proto3" json:"writers_read_format,omitempty"`
 	// Whether its log has lost none of its votes, as far as the core knows.
-	Whole         bool `protobuf:"varint,70,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,70,opt,name=whole,proto3" json:"whole,omitempty"`
+	// How long this core's batches of commands have taken from being made to being committed, since its start.
+	CommitTimes   *Durations `protobuf:"bytes,152,opt,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1184,67 @@ func (x *Agreement) GetWhole() bool {
 	return false
 }
 
+func (x *Agreement) GetCommitTimes() *Durations {
+	if x != nil {
+		return x.CommitTimes
+	}
+	return nil
+}
+
+// Durations is a histogram.
+type Durations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first counts those of up to 1 ms, and each next those of up to twice as long. The last has all longer ones.
+	Counts        []uint64 `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	SumSeconds    float64  `protobuf:"fixed64,2,opt,name=sum_seconds,json=sumSeconds,proto3" json:"sum_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Durations) Reset() {
+	*x = Durations{}
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Durations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Durations) ProtoMessage() {}
+
+func (x *Durations) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Durations.ProtoReflect.Descriptor instead.
+func (*Durations) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Durations) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Durations) GetSumSeconds() float64 {
+	if x != nil {
+		return x.SumSeconds
+	}
+	return 0
+}
+
 // CorePeer is one core as another sees it.
 type CorePeer struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1204,7 +1267,7 @@ type CorePeer struct {
 
 func (x *CorePeer) Reset() {
 	*x = CorePeer{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1279,7 @@ func (x *CorePeer) String() string {
 func (*CorePeer) ProtoMessage() {}
 
 func (x *CorePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1292,7 @@ func (x *CorePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorePeer.ProtoReflect.Descriptor instead.
 func (*CorePeer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CorePeer) GetName() string {
@@ -1313,7 +1376,7 @@ type Neighbor struct {
 
 func (x *Neighbor) Reset() {
 	*x = Neighbor{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[13]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1388,7 @@ func (x *Neighbor) String() string {
 func (*Neighbor) ProtoMessage() {}
 
 func (x *Neighbor) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[13]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1401,7 @@ func (x *Neighbor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighbor.ProtoReflect.Descriptor instead.
 func (*Neighbor) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Neighbor) GetName() string {
@@ -1414,7 +1477,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[14]
+	mi := &file_tidewater_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1489,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[14]
+	mi := &file_tidewater_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1502,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counters) GetWireBytesIn() uint64 {
@@ -1541,7 +1604,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[15]
+	mi := &file_tidewater_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1616,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[15]
+	mi := &file_tidewater_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1629,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reading) GetName() string {
@@ -1608,7 +1671,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[16]
+	mi := &file_tidewater_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1683,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[16]
+	mi := &file_tidewater_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1696,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decision) GetTime() *timestamppb.Timestamp {
@@ -1741,7 +1804,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\treporting\x18\x02 \x01(\rR\treporting\x12\x1a\n" +
 	"\btroubled\x18\x03 \x01(\rR\btroubled\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\rR\awarning\x12*\n" +
-	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xf9\x04\n" +
+	"\x11worst_lag_seconds\x18\x05 \x01(\x01R\x0fworstLagSeconds\"\xb6\x05\n" +
 	"\tAgreement\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -1764,7 +1827,12 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x0fretention_notes\x183 \x03(\tR\x0eretentionNotes\x121\n" +
 	"\barchives\x184 \x03(\v2\x15.tidewater.v1.ArchiveR\barchives\x12.\n" +
 	"\x13writers_read_format\x185 \x01(\rR\x11writersReadFormat\x12\x14\n" +
-	"\x05whole\x18F \x01(\bR\x05whole\"\xad\x02\n" +
+	"\x05whole\x18F \x01(\bR\x05whole\x12;\n" +
+	"\fcommit_times\x18\x98\x01 \x01(\v2\x17.tidewater.v1.DurationsR\vcommitTimes\"D\n" +
+	"\tDurations\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x1f\n" +
+	"\vsum_seconds\x18\x02 \x01(\x01R\n" +
+	"sumSeconds\"\xad\x02\n" +
 	"\bCorePeer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1827,7 +1895,7 @@ func file_tidewater_v1_status_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_status_proto_rawDescData
 }
 
-var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tidewater_v1_status_proto_goTypes = []any{
 	(*StatusRequest)(nil),         // 0: tidewater.v1.StatusRequest
 	(*StatusResponse)(nil),        // 1: tidewater.v1.StatusResponse
@@ -1841,44 +1909,46 @@ var file_tidewater_v1_status_proto_goTypes = []any{
 	(*Progress)(nil),              // 9: tidewater.v1.Progress
 	(*FleetCounts)(nil),           // 10: tidewater.v1.FleetCounts
 	(*Agreement)(nil),             // 11: tidewater.v1.Agreement
-	(*CorePeer)(nil),              // 12: tidewater.v1.CorePeer
-	(*Neighbor)(nil),              // 13: tidewater.v1.Neighbor
-	(*Counters)(nil),              // 14: tidewater.v1.Counters
-	(*Reading)(nil),               // 15: tidewater.v1.Reading
-	(*Decision)(nil),              // 16: tidewater.v1.Decision
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*SnapshotLine)(nil),          // 18: tidewater.v1.SnapshotLine
-	(*Archive)(nil),               // 19: tidewater.v1.Archive
+	(*Durations)(nil),             // 12: tidewater.v1.Durations
+	(*CorePeer)(nil),              // 13: tidewater.v1.CorePeer
+	(*Neighbor)(nil),              // 14: tidewater.v1.Neighbor
+	(*Counters)(nil),              // 15: tidewater.v1.Counters
+	(*Reading)(nil),               // 16: tidewater.v1.Reading
+	(*Decision)(nil),              // 17: tidewater.v1.Decision
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*SnapshotLine)(nil),          // 19: tidewater.v1.SnapshotLine
+	(*Archive)(nil),               // 20: tidewater.v1.Archive
 }
 var file_tidewater_v1_status_proto_depIdxs = []int32{
 	8,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
-	17, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
-	17, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
-	17, // 3: tidewater.v1.NodeStatus.certificate_renewal:type_name -> google.protobuf.Timestamp
-	18, // 4: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
+	18, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
+	18, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
+	18, // 3: tidewater.v1.NodeStatus.certificate_renewal:type_name -> google.protobuf.Timestamp
+	19, // 4: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
 	11, // 5: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
-	13, // 6: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
-	14, // 7: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
-	15, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
-	16, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
+	14, // 6: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
+	15, // 7: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
+	16, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
+	17, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
 	9,  // 10: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
 	10, // 11: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
-	12, // 12: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	19, // 13: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
-	17, // 14: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 15: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 16: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 17: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	6,  // 18: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
-	1,  // 19: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 20: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 21: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	7,  // 22: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 12: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	20, // 13: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
+	12, // 14: tidewater.v1.Agreement.commit_times:type_name -> tidewater.v1.Durations
+	18, // 15: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 16: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 17: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 18: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	6,  // 19: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
+	1,  // 20: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 21: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 22: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	7,  // 23: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }
@@ -1895,7 +1965,7 @@ func file_tidewater_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_status_proto_rawDesc), len(file_tidewater_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

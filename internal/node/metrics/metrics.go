@@ -83,6 +83,7 @@ type metrics chan<- prometheus.Metric
 func (m metrics) agreement(a *v1.Agreement) {
 	m.gauge("leading", "Whether this core leads.", one(a.GetLeading()))
 	m.gauge("voting", "Whether this core votes: it has caught up and is sure of its disk, and that does not hang.", one(health.Votes(a)))
+	m.histogram("commit_seconds", "The time from when this core makes a batch of commands until it is committed.", a.GetCommitTimes())
 	m.gauge("ballot", "The leader's ballot.", float64(a.GetBallot()))
 	m.gauge("disk_used_bytes", "The size of the log.", float64(a.GetDiskUsedBytes()))
 	m.gauge("disk_free_bytes", "The room left on the log's disk.", float64(a.GetDiskFreeBytes()))

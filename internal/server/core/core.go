@@ -31,6 +31,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/metrics"
 	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/server/intake"
 	"tidewater.example/tidewater/internal/server/relay"
@@ -93,6 +94,7 @@ type Core struct {
 	links       *links
 	fleet       *fleet.View
 	compressors compressors
+	commitTimes metrics.Durations
 
 	turns  turns
 	inbox  chan received
@@ -253,7 +255,7 @@ func (c *Core) openLog(disk vfs.FS) (whole bool, _ error) {
 		Self: c.self, Ticket: c.ticket, Spare: c.spare,
 		Cores: metadata.Founders(credentials.Cluster(), credentials.CoreNames()...), Run: record.Run(rand.Uint64() | 1),
 		Bootstrap: log.Bootstrap(), Draw: stream.DrawEpoch(time.Now(), rand.Uint64()), ListenFor: listenFor,
-		State: state, Sequencer: seq, Holes: log.Holes, Doubts: log.Doubts, Policy: c.config.Policy,
+		State: state, Sequencer: seq, Holes: log.Holes, Doubts: log.Doubts, Policy: timedPolicy{c.config.Policy, &c.commitTimes},
 		Retention: metadata.Retention{Bytes: c.config.Retain.Bytes, Age: c.config.Retain.Age, PastSnapshot: c.config.RetainPastSnapshot},
 	})
 	c.seats.Store(c.currentSeats())

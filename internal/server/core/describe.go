@@ -28,6 +28,7 @@ func (c *Core) describe(status *v1.NodeStatus) {
 		DiskReserveBytes: uint64(s.space.reserve), DiskLow: s.space.low, DiskHangs: s.stalls.hung, Behind: isBehind(v),
 		Whole: c.machine.Recovery().Whole.Has(c.self) && !c.machine.Ended(),
 	}
+	a.CommitTimes = c.commitTimes.Describe()
 	status.Agreement, status.LastIndex, status.Counters.BallotsWon = a, c.machine.LastIndex(), s.ballotsWon
 	if status.WaitingFor = s.waiting; s.reviewedAt == 0 {
 		status.WaitingFor = "the core is starting"
