@@ -29,6 +29,8 @@ type Spell struct {
 	Ongoing         bool    `json:"ongoing"`
 	WorstLagSeconds float32 `json:"worst_lag_seconds"`
 	Cause           string  `json:"cause"`
+	// Worker is the one with which the cause lay, if any.
+	Worker string `json:"worker,omitempty"`
 }
 
 // lateReceivers lists the worst first.
@@ -48,7 +50,7 @@ func lateReceivers(picture fleet.Picture, nodes []Node) []LateReceiver {
 			late.Spells = append(late.Spells, Spell{
 				From: time.UnixMilli(s.GetFromMs()).UTC(), Until: until,
 				Ongoing:         lateNow && picture.Now.Sub(until) < fleet.SpellGap,
-				WorstLagSeconds: s.GetWorstLagSeconds(), Cause: s.GetCause(),
+				WorstLagSeconds: s.GetWorstLagSeconds(), Cause: s.GetCause(), Worker: s.GetWorker(),
 			})
 		}
 		all = append(all, late)
@@ -71,8 +73,12 @@ func (r Report) writeLate(table io.Writer) {
 			if s.Ongoing {
 				until = "now"
 			}
+			cause := s.Cause
+			if s.Worker != "" {
+				cause += ": " + s.Worker
+			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n",
-				Plain(late.Name), s.From.Format(time.DateTime), until, duration(float64(s.WorstLagSeconds)), Plain(s.Cause))
+				Plain(late.Name), s.From.Format(time.DateTime), until, duration(float64(s.WorstLagSeconds)), Plain(cause))
 		}
 	}
 }

@@ -268,4 +268,33 @@ func TestOneThatDiesIsFoundAmongThousands(t *testing.T) {
 	page.search("depot-")
 	page.click("#more button")
 	page.until(`document.querySelectorAll("#depots td:first-child").length`, fmt.Sprintf("^%d$", expected))
+	page.click("#more button")
+	page.shows("#more", "more depots")
+	page.eval(`location = "/node/depot-0001/"`)
+	page.until(`document.querySelector("#back:not([hidden])").href`, `:\d+/$`)
+}
+
+func TestAnOutageIsOneRowAndAWorkerIsNamed(t *testing.T) {
+	now := time.Now()
+	fleet := &Fleet{Expected: 20, SampleSeconds: 10, History: make([]LagSample, 360)}
+	for i := range fleet.History {
+		fleet.History[i] = LagSample{From: now.Add(-time.Duration(i) * 10 * time.Second), Reporting: 20}
+	}
+	fleet.History[6].Late = 20
+	for i := range 20 {
+		outage := Spell{From: now.Add(-time.Minute), Until: now.Add(-50 * time.Second), WorstLagSeconds: float32(10 + i), Cause: "waiting"}
+		fleet.Late = append(fleet.Late, LateReceiver{Name: depotName(i), Spells: []Spell{outage}})
+	}
+	own := Spell{From: now.Add(-time.Hour / 2), Until: now.Add(-time.Hour / 2), WorstLagSeconds: 5, Cause: "application", Worker: "billing"}
+	fleet.Late[3].Spells = append(fleet.Late[3].Spells, own)
+	var report atomic.Pointer[Report]
+	report.Store(&Report{Problems: []string{}, Nodes: []Node{}, Fleet: fleet})
+	page := open(t, fleetPage(&report))
+	page.shows("#spells", `^depot\t.*\n20 depots\t29 s\t.*\s*no word from the cores\ndepot-0003\t.*\s*slow or stuck application: billing$`)
+
+	page.eval(`document.querySelector("#late").dispatchEvent(new MouseEvent("click",
+		{ bubbles: true, clientX: document.querySelector("#late [data-from]").getBoundingClientRect().x - 10 }))`)
+	page.shows("#moment", "^20 depots at")
+	page.search("depot-0007")
+	page.shows("#spells", `^depot\t.*\ndepot-0007\t17 s`)
 }

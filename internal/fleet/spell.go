@@ -12,6 +12,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node/health"
+	"tidewater.example/tidewater/internal/node/progress"
 )
 
 const (
@@ -48,25 +49,28 @@ func spellOf(s *v1.NodeStatus, beforeMs, nowMs int64) *v1.Spell {
 	if !health.Late(lag) {
 		return nil
 	}
-	cause := health.Line
+	cause, worker := health.Line, ""
 	for _, p := range s.GetProgress() {
-		if p.GetLagSeconds() == lag {
-			cause = cmp.Or(p.GetCause(), cause)
+		if p.GetLagSeconds() == lag && p.GetCause() != "" {
+			cause, worker = p.GetCause(), p.GetName()
 		}
 		if p.GetLagSeconds() == lag && p.GetNextIndex() == 0 {
-			cause = causeUnattended
+			cause, worker = causeUnattended, p.GetName()
 			break
 		}
+	}
+	if cause == health.Line {
+		worker = ""
 	}
 	if cause == health.Line && s.GetWaitingFor() != "" {
 		cause = causeWaiting
 	}
-	return &v1.Spell{FromMs: max(nowMs-millis(lag), beforeMs), UntilMs: nowMs, WorstLagSeconds: float32(lag), Cause: cause}
+	return &v1.Spell{FromMs: max(nowMs-millis(lag), beforeMs), UntilMs: nowMs, WorstLagSeconds: float32(lag), Cause: cause, Worker: worker}
 }
 
-// causeOf returns the cause that two spells began with, unless the later one is far worse. The end of
+// toBlame returns the earlier of two spells, unless the later one is far worse. The end of
 // a spell says little: whoever catches up waits for its line.
-func causeOf(a, b *v1.Spell) string {
+func toBlame(a, b *v1.Spell) *v1.Spell {
 	began := func(s *v1.Spell) int64 {
 		if stoodStill(s) { // which explains a lag of about the same age
 			return s.GetFromMs() - pollEvery.Milliseconds()
@@ -77,9 +81,9 @@ func causeOf(a, b *v1.Spell) string {
 		a, b = b, a
 	}
 	if b.GetWorstLagSeconds() > 2*a.GetWorstLagSeconds() {
-		return b.GetCause()
+		return b
 	}
-	return a.GetCause()
+	return a
 }
 
 // carriedLag returns the lag at the end of a spell that goes on from an earlier one, or 0. A receiver that is silent tells
@@ -96,9 +100,11 @@ func carriedLag(earlier, later *v1.Spell) float32 {
 
 // join returns a spell that covers two, which is the first if that does.
 func join(a, b *v1.Spell) *v1.Spell {
+	blamed := toBlame(a, b)
 	both := &v1.Spell{
 		Receiver: a.GetReceiver(), FromMs: min(a.GetFromMs(), b.GetFromMs()), UntilMs: max(a.GetUntilMs(), b.GetUntilMs()),
-		WorstLagSeconds: max(a.GetWorstLagSeconds(), b.GetWorstLagSeconds(), carriedLag(a, b)), Cause: causeOf(a, b),
+		WorstLagSeconds: max(a.GetWorstLagSeconds(), b.GetWorstLagSeconds(), carriedLag(a, b)),
+		Cause:           blamed.GetCause(), Worker: blamed.GetWorker(),
 	}
 	if proto.Equal(both, a) {
 		return a
@@ -142,6 +148,9 @@ func (v *View) noteSpells(src *source, report *v1.Sighting) {
 		spell.Receiver = name
 		if !slices.Contains(reportable, spell.GetCause()) {
 			spell.Cause = health.Line
+		}
+		if progress.CheckWorker(spell.GetWorker()) != nil {
+			spell.Worker = ""
 		}
 	}
 	if !src.live {

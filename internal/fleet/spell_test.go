@@ -98,3 +98,15 @@ func TestTheSamplesOfACoreThatHungKeepTheirTimes(t *testing.T) {
 		}
 	})
 }
+
+func TestASpellNamesTheWorkerThatCausedIt(t *testing.T) {
+	for cause, want := range map[string]string{"application": "billing/north", "line": ""} {
+		status := &v1.NodeStatus{LagSeconds: 9, Progress: []*v1.Progress{
+			{Name: "billing/north", NextIndex: 1, LagSeconds: 9, Cause: cause}, {Name: "dispatch", NextIndex: 5},
+		}}
+		spells := addSpell([]*v1.Spell{spellOf(status, 0, 9000)}, &v1.Spell{FromMs: 9000, UntilMs: 11_000, WorstLagSeconds: 10, Cause: "line"})
+		if len(spells) != 1 || spells[0].GetWorker() != want {
+			t.Errorf("the spells are %v", spells)
+		}
+	}
+}

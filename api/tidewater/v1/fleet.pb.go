@@ -307,7 +307,9 @@ type Spell struct {
 	UntilMs         int64   `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	WorstLagSeconds float32 `protobuf:"fixed32,4,opt,name=worst_lag_seconds,json=worstLagSeconds,proto3" json:"worst_lag_seconds,omitempty"`
 	// What it began with: as in Progress, or "waiting" (for word from the cores), "hung", "silent" or "unattended".
-	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The worker that was the latest then, as NAME or NAME/ID, if the cause lay with it.
+	Worker        string `protobuf:"bytes,6,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *Spell) GetWorstLagSeconds() float32 {
 func (x *Spell) GetCause() string {
 	if x != nil {
 		return x.Cause
+	}
+	return ""
+}
+
+func (x *Spell) GetWorker() string {
+	if x != nil {
+		return x.Worker
 	}
 	return ""
 }
@@ -1400,13 +1409,14 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x1f\n" +
 	"\vformer_core\x18\x02 \x01(\tR\n" +
 	"formerCore\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\x99\x01\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\xb1\x01\n" +
 	"\x05Spell\x12\x1a\n" +
 	"\breceiver\x18\x01 \x01(\tR\breceiver\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12*\n" +
 	"\x11worst_lag_seconds\x18\x04 \x01(\x02R\x0fworstLagSeconds\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\"]\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x12\x16\n" +
+	"\x06worker\x18\x06 \x01(\tR\x06worker\"]\n" +
 	"\x13ChangeRosterRequest\x12\x16\n" +
 	"\x06expect\x18\x01 \x03(\tR\x06expect\x12\x16\n" +
 	"\x06retire\x18\x02 \x03(\tR\x06retire\x12\x16\n" +

@@ -192,7 +192,7 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 	if r := b.readers[who.process()]; r != nil {
 		return r, nil
 	}
-	r := &Reader{board: b, who: who, changedAt: now, startedAt: now - who.Age}
+	r := &Reader{board: b, who: who, changedAt: now, cameAt: now, startedAt: now - who.Age}
 	var err error
 	switch {
 	case who.isWorker():
@@ -433,7 +433,7 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 	case health.Gone(p):
 		p.Cause = health.Application
 	case !health.Late(p.GetLagSeconds()) || r.replays:
-	case r.sitsOn(now, applied):
+	case r.sitsOn(now, applied), !cutOff && b.waitedFor(r, applied):
 		p.Cause = health.Application
 	case cutOff || r.starved(now):
 		p.Cause = health.Line
@@ -441,6 +441,13 @@ func (b *Board) judge(now time.Duration, r *Reader, known Stream) *v1.Progress {
 		p.Cause = health.Application
 	}
 	return p
+}
+
+// waitedFor reports whether the node saw a command become overdue before a subscriber came.
+// That one then catches up as fast as the line allows, which is not why it is late.
+func (b *Board) waitedFor(r *Reader, index uint64) bool {
+	learned, exists := b.known.find(index)
+	return exists && index >= b.inherited && r.cameAt-learned > stream.DeliveryDeadline
 }
 
 // age returns for how long a command has existed, or 0 if it does not.

@@ -288,3 +288,16 @@ func BenchmarkBlock(b *testing.B) {
 		reader.Applied(Position{Index: next.NextIndex()})
 	}
 }
+
+func TestAWorkerThatComesLateDoesNotBlameTheLine(t *testing.T) {
+	run(t, func(r *rig) {
+		r.Reach(1)
+		r.flow(time.Minute)
+		reader := r.open(Subscriber{Name: "app"}, Position{Index: 1})
+		reader.Waiting()
+		r.flow(3 * time.Second)
+		if p := r.status(0).GetProgress()[0]; p.GetCause() != health.Application {
+			t.Errorf("its progress is %v", p)
+		}
+	})
+}

@@ -23,6 +23,8 @@ type Reader struct {
 	// replaced ends when a later process gives the worker's id. It is nil without an id.
 	replaced context.Context
 	replace  context.CancelFunc
+	// cameAt is when it came on the board.
+	cameAt time.Duration
 	// startedAt is when its process began, if that has told its age.
 	startedAt time.Duration
 	// keys are the last that it has told, as fewestPrefixes returns them. They are nil if it has told none.

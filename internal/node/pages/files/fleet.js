@@ -65,7 +65,8 @@ function showDepots() {
   showTable("depots", ["depot", "state", "application", "behind by", "commands behind", "last 5 min", "why"], shown.flatMap(depotRows),
     report.fleet ? "none" : "No core has told of the depots.");
   const hidden = matches.length - shown.length;
-  fill(byId("more"), ...(hidden ? [`${plural(hidden, "more depot")}. Type a name, a zone or a state to find them, or `, element("button", "list all")] : []));
+  fill(byId("more"), ...(hidden ? [`${plural(hidden, "more depot")}. Type a name, a zone or a state to find them, or `, element("button", "list all")] : []),
+    ...(listAll ? [element("button", "list fewer")] : []));
 }
 
 function showCores() {
@@ -119,7 +120,7 @@ byId("search").addEventListener("input", () => {
   showMatches();
 });
 byId("more").addEventListener("click", ({ target }) => {
-  listAll ||= target.matches("button");
+  if (target.matches("button")) listAll = !listAll;
   showDepots();
 });
 byId("lane").append(...Array.from({ length: lanes }, (_, lane) => new Option(`tree ${lane + 1} of ${lanes}`, lane)));

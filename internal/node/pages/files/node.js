@@ -98,4 +98,5 @@ function show({ status }) {
     decisions.toReversed().map((d) => [new Date(d.time).toLocaleTimeString("en-GB"), d.text]));
 }
 
+byId("back").hidden = !location.pathname.startsWith("/node/");
 watch(statusURL, 1000, show);
