@@ -63,6 +63,8 @@ type Options struct {
 	StayDead bool
 	// SecondApplication has each receiver load the scenario's snapshot beside its reader, when the warm-up ends.
 	SecondApplication bool
+	// LargeApart has the large commands come from clients that send no small ones, so that the cores can space them out.
+	LargeApart bool
 	// Diskless gives the receivers no spool.
 	Diskless bool
 	// FailFast ends the run at its first violation. A fleet that has collapsed is
@@ -180,6 +182,7 @@ func (f *fleet) populate() {
 	f.laySharedLines()
 	f.house()
 	f.leader, f.nextIndex, f.arrivals = f.cores[len(f.cores)/2], 1, newArrivals(f.scenario, f.options)
+	f.gates = newGates(len(f.cores), f.scenario.Seed)
 	f.origins = origins(f.scenario, f.world.Members())
 	for _, change := range f.world.Lines(f.view()) {
 		f.world.Apply(change)

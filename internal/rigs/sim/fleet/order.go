@@ -27,6 +27,7 @@ type order struct {
 	resumesAt time.Duration
 	arrivals  arrivals
 	sizes     []int
+	gates     gates
 	origins   [approaches]int
 	// pending are the commands that are in no block. The first so many are open:
 	// proposed, in a block that has not ended.

@@ -34,6 +34,8 @@ type Result struct {
 	// EndToEnd counts from when a command was due. Agreement's part of it has the links'
 	// delays, the policy's waits, and the queues between the leader and a majority.
 	EndToEnd Waits `json:"end_to_end_ms"`
+	// LargeWait is how long large commands were held before their commit, under Options.LargeApart. EndToEnd leaves that out.
+	LargeWait Waits `json:"large_wait_ms,omitzero"`
 	// Delivery counts from when the first core learns of a decision, and so do
 	// the two below.
 	Delivery           Waits   `json:"delivery_ms"`
@@ -299,7 +301,7 @@ func (f *fleet) result() *Result {
 	each := func(count uint64) float64 { return ratio(count, uint64(receivers)) }
 	r := &Result{
 		Scenario: f.scenario.Name, Receivers: receivers,
-		EndToEnd: waitsOf(f.endToEnd), Delivery: waitsOf(f.waits),
+		EndToEnd: waitsOf(f.endToEnd), Delivery: waitsOf(f.waits), LargeWait: waitsOf(f.gates.waits),
 		BlocksPerSecond: float64(f.timedBlocks) / f.scenario.Duration.Seconds(), CPUPerGB: f.cpuPerGB,
 		LatePairs: f.latePairs, CatchUpSeconds: f.longestCatchUp.Seconds(),
 		Copies: ratio(f.blockBytes, f.deliveredBytes), WireRatio: ratio(f.wireBytes, f.deliveredBytes+f.savedBytes),

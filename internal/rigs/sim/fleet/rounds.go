@@ -25,6 +25,9 @@ func (f *fleet) offer() {
 	if !f.leader.live {
 		return // clients cannot submit either
 	}
+	if f.options.LargeApart {
+		f.sizes, bytes = f.space(f.sizes)
+	}
 	f.chargeAgreement(interval, len(f.sizes), bytes)
 	if f.decidedBytes += bytes; f.options.BlockBytes > 0 {
 		interval = 0
@@ -103,6 +106,7 @@ func (f *fleet) decide(count int) {
 		block.Size += c.bytes
 	}
 	f.pending = f.pending[count:]
+	f.tellGates(&block)
 	f.blocks, f.nextIndex = append(f.blocks, f.dealt(block)), f.nextIndex+block.Count
 	if f.timing() {
 		f.streamBytes += uint64(f.compressed(block.Size))

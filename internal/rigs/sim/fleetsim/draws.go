@@ -54,7 +54,7 @@ func (c *command) parseDraw(text string, options fleet.Options) (draw, error) {
 	}
 	options.Trace, options.FailFast, options.Why = given.Trace, given.FailFast, given.Why
 	options.Zones, options.BlockBytes, options.Forced = given.Zones, given.BlockBytes, given.Forced
-	options.Stalls = given.Stalls
+	options.Stalls, options.LargeApart = given.Stalls, given.LargeApart
 	s, err := scenario.Parse([]byte(text))
 	return draw{s, options}, err
 }
@@ -99,12 +99,18 @@ func (c *command) runDraws() error {
 	for _, cause := range slices.SortedFunc(maps.Keys(causes), func(a, b fleet.Cause) int { return cmp.Or(causes[b]-causes[a], cmp.Compare(a, b)) }) {
 		fmt.Printf("  %3d by %s\n", causes[cause], cause)
 	}
-	if held := slices.DeleteFunc(outcomes, func(o outcome) bool { return len(o.Violations) > 0 }); len(held) > 0 {
+	if held := slices.DeleteFunc(slices.Clone(outcomes), func(o outcome) bool { return len(o.Violations) > 0 }); len(held) > 0 {
+		fmt.Println("  Of the rest:")
 		summarize(held, "p99 ms", func(o outcome) float64 { return o.Delivery.P99 })
 		summarize(held, "max ms", func(o outcome) float64 { return o.Delivery.Max })
 		summarize(held, "copies", func(o outcome) float64 { return o.Copies })
 		summarize(held, "depth", func(o outcome) float64 { return float64(o.Depth) })
 		summarize(held, "switches", func(o outcome) float64 { return o.SwitchesPerNodeMin })
+	}
+	if spaced := slices.DeleteFunc(slices.Clone(outcomes), func(o outcome) bool { return o.LargeWait.Max == 0 }); len(spaced) > 0 {
+		fmt.Printf("  %d draws held large commands before their commit\n", len(spaced))
+		summarize(spaced, "held p50", func(o outcome) float64 { return o.LargeWait.P50 })
+		summarize(spaced, "held max", func(o outcome) float64 { return o.LargeWait.Max })
 	}
 	if late > 0 {
 		return errBroken
@@ -115,6 +121,6 @@ func (c *command) runDraws() error {
 func summarize(outcomes []outcome, name string, figure func(outcome) float64) {
 	slices.SortStableFunc(outcomes, func(a, b outcome) int { return cmp.Compare(figure(a), figure(b)) })
 	worst := outcomes[len(outcomes)-1]
-	fmt.Printf("  of the rest, %-8s median %.4g, 90%% %.4g, most %.4g (%s)\n",
+	fmt.Printf("  %-8s median %.4g, 90%% %.4g, most %.4g (%s)\n",
 		name, figure(outcomes[len(outcomes)/2]), figure(outcomes[len(outcomes)*9/10]), figure(worst), worst.Scenario)
 }

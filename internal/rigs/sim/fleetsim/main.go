@@ -46,6 +46,7 @@ type command struct {
 	PerHost        int                `help:"Put so many receivers on each host, in place of the file's shared lines."`
 	Processors     float64            `help:"Have all receivers share so many processors."`
 	Zones          bool               `help:"Tell each node the name of its region."`
+	LargeApart     bool               `help:"Have the large commands come from clients that send no small ones."`
 	OneSeed        bool               `help:"Give the nodes only one core's address."`
 	Bad            map[fleet.Vice]int `help:"Turn the busiest receivers bad, as miser, boaster, deaf or forger=count."`
 	StayDead       bool               `help:"Do not restart the nodes that were killed for good, after the run."`
@@ -66,7 +67,7 @@ func (c *command) options() (fleet.Options, error) {
 	settings, err := forced.Parse(c.Force, 0, c.Set)
 	options := fleet.Options{
 		BlockBytes: c.BlockKiB << 10, Forced: settings, Noise: c.Noise, Processors: c.Processors,
-		HostProcessors: c.HostProcessors, Zones: c.Zones, OneSeed: c.OneSeed, Bad: c.Bad, StayDead: c.StayDead, FailFast: c.FailFast, Why: c.Why, Diskless: c.Diskless,
+		HostProcessors: c.HostProcessors, Zones: c.Zones, LargeApart: c.LargeApart, OneSeed: c.OneSeed, Bad: c.Bad, StayDead: c.StayDead, FailFast: c.FailFast, Why: c.Why, Diskless: c.Diskless,
 		Stalls: fleet.Stalls{For: c.Stall, Every: c.StallEvery},
 	}
 	if c.Trace {

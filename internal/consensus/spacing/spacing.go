@@ -1,0 +1,68 @@
+// Package spacing keeps large commands apart before their commit. Each takes a relay some time to pass on, and
+// several in a row would hold up all that follows them, at every hop.
+//
+// Signal: the large blocks in the stream, and the uplink of a typical receiver.
+// Action: after such a block, a core holds its next large command until that uplink could have sent a few copies.
+// Bound: no command waits over LongestWait, or while MostHeldBytes wait. So the rate of a load is never capped.
+// It settles because a wait changes neither signal.
+//
+// Each core has its own Gate. A small command never waits at one: it takes its client's large ones along.
+package spacing
+
+import (
+	"time"
+
+	"tidewater.example/tidewater/internal/stream"
+)
+
+const (
+	// LargeBytes is the most that a small command or block has.
+	LargeBytes = stream.MaxPieceBytes
+	// LongestWait and MostHeldBytes bound what one core holds. The latter is half of what a Go client has unanswered.
+	LongestWait   = 2 * stream.DeliveryDeadline
+	MostHeldBytes = 8 * stream.MaxCommandBytes
+	// copies is how many a busy relay sends.
+	copies = 3
+	// harmless is a time on the uplink that needs no gap. So uplinks of 250 Mbit/s never make a command wait.
+	harmless = stream.DeliveryDeadline / 20
+)
+
+// Gate says when a core's next large command may go. The zero value holds nothing.
+type Gate struct {
+	// Uplink is that of a typical receiver in bytes a second, or 0 if there is none.
+	Uplink int
+	// The fleet has passed on all large blocks at clearAt. This core's turn comes at turnAt.
+	clearAt, turnAt time.Duration
+}
+
+func (g *Gate) gap(bytes int) time.Duration {
+	if g.Uplink <= 0 || bytes <= LargeBytes {
+		return 0
+	}
+	onUplink := copies * time.Duration(bytes) * time.Second / time.Duration(g.Uplink)
+	return min(max(onUplink-harmless, 0), LongestWait)
+}
+
+// Committed notes a block, whichever core took its commands. draw is a random number from 0 to 1. It gives each core
+// another turn, or all would release a command at the same moment.
+func (g *Gate) Committed(now time.Duration, bytes int, draw float64) {
+	gap := g.gap(bytes)
+	if gap == 0 {
+		return
+	}
+	g.clearAt = min(max(g.clearAt, now)+gap, now+LongestWait)
+	g.turnAt = g.clearAt + time.Duration((draw-0.5)*float64(gap))
+}
+
+// Released notes commands that this core has let go. Until their block is committed, nothing else would keep the next back.
+func (g *Gate) Released(now time.Duration, bytes int) {
+	g.turnAt = max(g.turnAt, now+g.gap(bytes))
+}
+
+// Due returns when the oldest command may go, which came at a time. heldBytes includes it.
+func (g *Gate) Due(cameAt time.Duration, heldBytes int) time.Duration {
+	if heldBytes > MostHeldBytes {
+		return cameAt
+	}
+	return min(max(g.turnAt, cameAt), cameAt+LongestWait)
+}
