@@ -7,6 +7,8 @@
 // reads get goroutines of their own. So no neighbor and no application can hold
 // up another, and the machine only ever sees blocks that a core signed, all of
 // one epoch.
+//
+// The reasons are in journal/decisions: 0062 and 1052.
 package relay
 
 import (
@@ -19,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/gossip/spread"
 	"tidewater.example/tidewater/internal/network/quota"
@@ -30,6 +31,7 @@ import (
 	"tidewater.example/tidewater/internal/server/compressor"
 	"tidewater.example/tidewater/internal/server/relay/arena"
 	"tidewater.example/tidewater/internal/server/relay/spool"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -42,7 +44,7 @@ type Config struct {
 	Policy gossip.Policy
 	// History is a core's log, and nil on a receiver.
 	History History
-	// Cores and References are as in subscribe.Handler.
+	// Cores and References are as in subscriptions.Handler.
 	Cores, References func() []string
 	// Pacer, on a core, holds back what is sent to those who are behind.
 	Pacer *transport.Pacer
@@ -167,7 +169,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		config.Node.OnHistory(r.followHistory)
 	}
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
-	subscribe.Handler{
+	subscriptions.Handler{
 		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress,
 		Cores: config.Cores, References: config.References,
 		End: r.streamEnd, Evidence: r.evidence,
