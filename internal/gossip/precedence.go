@@ -91,12 +91,8 @@ type turnRank struct {
 
 func (f *feed) turnRank() turnRank { return turnRank{f.lastTurn(), f.servedBytes, f.descendants} }
 
-func (r turnRank) compare(other turnRank) int {
-	return cmp.Or(cmp.Compare(r.turn, other.turn), cmp.Compare(r.servedBytes, other.servedBytes))
-}
-
 func (r turnRank) before(other turnRank) bool {
-	return cmp.Or(r.compare(other), cmp.Compare(other.descendants, r.descendants)) < 0
+	return cmp.Or(cmp.Compare(r.turn, other.turn), cmp.Compare(r.servedBytes, other.servedBytes), cmp.Compare(other.descendants, r.descendants)) < 0
 }
 
 // lastTurn is a feed's own, or its child's. A child has one turn for all its bulk, and for more feeds than a reader needs.

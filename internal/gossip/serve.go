@@ -1,11 +1,8 @@
 package gossip
 
-// On a node with guests, the work for a piece is that for the children who get it, however many others wait. So a feed
-// that cannot send is parked, and looked at again only when it is stirred: by a piece in its lane, by word from its
-// child or a piece to it, by the end of a rest, or by the pulse.
-//
-// Any other node has few feeds, and looks at all of them after each event and each piece. It thereby sees
-// at once what mere time has changed, and its sums are never stale. Journal 4640 says why both ways stay.
+// The work for a piece is that for the children who get it, however many others wait. So a feed that cannot
+// send is parked, and looked at again only when it is stirred: by a piece in its lane, by word from its child or
+// a piece to it, by the end of a rest, or by the pulse.
 
 import (
 	"cmp"
@@ -34,7 +31,7 @@ type rota struct {
 
 // stir has a feed looked at in this event, unless it has no piece to send.
 func (m *Machine) stir(f *feed) {
-	if m.HasGuests && f.place == parked && !f.idle {
+	if f.place == parked && !f.idle {
 		f.place, m.uplink.stirred = stirred, append(m.uplink.stirred, f)
 	}
 }
@@ -74,49 +71,11 @@ func (m *Machine) restsUntil(at time.Duration) bool {
 // serve sends all that may go now: first the pieces that have just come, and then
 // the rest in turns, since several feeds may share one window.
 func (m *Machine) serve() {
-	if m.HasGuests {
-		m.serveStirred()
-	} else {
-		m.serveAll()
-	}
-}
-
-func (m *Machine) serveAll() {
-	for {
-		var next *feed
-		var piece *held
-		for _, f := range m.uplink.feeds {
-			h := m.ready(f)
-			if h != nil && m.uplinkIsFull() {
-				return
-			}
-			if h != nil && f.waited == 0 {
-				m.push(f, h)
-				next, piece = f, nil
-			} else if h != nil && (next == nil || piece != nil && f.turnRank().compare(next.turnRank()) < 0) {
-				next, piece = f, h
-			}
-		}
-		if next != nil && piece == nil {
-			continue
-		}
-		switch p := m.nextSliced(); {
-		case next != nil && (p == nil || next.child.turn <= p.turn):
-			m.push(m.hindmost(m.uplink.feeds, next, piece))
-		case p != nil && !m.uplinkIsFull():
-			m.sendSlice(p, nil)
-		default:
-			return
-		}
-	}
-}
-
-func (m *Machine) serveStirred() {
 	u := &m.uplink
 	if u.restEndsAt > 0 && m.reached(u.restEndsAt) {
 		m.stirAll()
 	}
-	jammed := m.jammed() > 0
+	jammed := m.jammed() > 0 // more would only hold up the node's own Acks and credits
 	for {
 		m.sortStirred(jammed)
 		if jammed || !m.serveTurn() {
@@ -155,7 +114,7 @@ func (m *Machine) serveTurn() bool {
 	case f == nil && p == nil || m.uplinkIsFull():
 		return false
 	case f != nil && (p == nil || f.child.turn <= p.turn):
-		m.push(m.hindmost(f.child.feeds, f, piece))
+		m.push(m.hindmost(f, piece))
 	default:
 		m.sendSlice(p, nil)
 	}
