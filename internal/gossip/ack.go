@@ -222,7 +222,7 @@ func (m *Machine) arrived(p *Peer, envelope Envelope, queue time.Duration) time.
 		if m.crowds(p) {
 			m.out.Send(p.conn, &Crowded{})
 		}
-		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: p.leastQueue, Shared: shared, Urgency: m.urgency(p)})
+		m.out.Send(p.conn, &Ack{Sent: m.wall, Queue: m.toldQueue(p, envelope), Shared: shared, Urgency: m.urgency(p)})
 		p.leastQueue = maxSpan
 	}
 	return p.queue

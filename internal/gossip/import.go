@@ -122,6 +122,8 @@ func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 		return false
 	case m.meetsQueue(l) && sameLink(present.peer, offer.peer): // the move would add a copy to a full link
 		return false
+	case present.grade < strained && !behind && m.Now < l.track.keepsLinksUntil && !sameLink(present.peer, offer.peer):
+		return false // the cheaper link is probably the one that it has just left, and only seems free because it has
 	case m.replacesImport(l, offer.peer):
 		return slow || (!m.atOwnLimit(l) && q.Load <= q.Most)
 	case m.isLate(l) && m.gains(l), behind && !m.hasShown(l):

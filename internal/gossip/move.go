@@ -98,6 +98,9 @@ func (m *Machine) leaveParent(l *lane) {
 	case slow > 0:
 		why = "it was too slow"
 		m.penalize(p, slow)
+		if p.Far {
+			l.track.keepsLinksUntil = m.Now + m.tuning.Doubt
+		}
 	case m.deserted(l):
 		why = "it had nothing to send"
 		p.refusedUntil[l.number] = m.Now + maxLag

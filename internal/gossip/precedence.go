@@ -14,6 +14,8 @@ const (
 	bulkPause = 2 * timeEvery
 	// readerFeeds are those of one track, and of another that it replaces.
 	readerFeeds = 2 * Lanes
+	// historyOverstatement is a factor, so that history is not slowed on a link that has no queue.
+	historyOverstatement = 4
 )
 
 // isBulk reports a run, or a track that is not the live stream of a node which needs another too.
@@ -48,11 +50,42 @@ func (m *Machine) crowds(p *Peer) bool {
 		return false
 	}
 	for l := range m.allLanes {
-		if l.dueAt > 0 && m.holdsBack(l) && !l.parent.bulk && l.parent.peer.queue >= short {
+		flowing := l.dueAt > 0 || m.Now-l.movedAt < longestQuiet // pieces that are still on their way are not known to be due
+		if flowing && m.holdsBack(l) && !l.parent.bulk && l.parent.peer.queue >= short {
 			return true
 		}
 	}
 	return false
+}
+
+// toldQueue returns the queue to report for a neighbor's latest pieces. Their sender cannot see the other connections on a
+// link between zones, and history that keeps a short queue there can still take the live stream's share.
+func (m *Machine) toldQueue(p *Peer, envelope Envelope) time.Duration {
+	if p.Far && envelope.Waited > maxBehind && m.zoneLags() {
+		return min(historyOverstatement*p.leastQueue, maxSpan)
+	}
+	return p.leastQueue
+}
+
+// zoneLags reports that the neighbors in the zone that follow the live stream get one imported lane in four late.
+func (m *Machine) zoneLags() bool {
+	imported, late := 0, 0
+	for _, p := range m.Peers {
+		if p.Far || len(p.Status.Offers) == 0 {
+			continue
+		}
+		for _, r := range p.Status.Offers[0] {
+			live := r.Fed && m.timeAhead(m.head, r.Next.block()+m.since(p)) <= maxLag
+			if !live || r.Entry == 0 {
+				continue
+			}
+			imported++
+			if r.Lag > 2*m.tuning.Margin {
+				late++
+			}
+		}
+	}
+	return late > 0 && Lanes*late >= imported
 }
 
 // paused reports that a child's bulk must wait. One that is crowded gets a single slice after each pause, for a new Ack.
