@@ -23,7 +23,7 @@ const (
 	MostHeldBytes = 8 * stream.MaxCommandBytes
 	// copies is how many a busy relay sends.
 	copies = 3
-	// harmless is a time on the uplink that needs no gap. So uplinks of 250 Mbit/s never make a command wait.
+	// harmless is how long those of the largest command may take without a gap. So uplinks over 252 Mbit/s hold nothing.
 	harmless = stream.DeliveryDeadline / 20
 )
 
@@ -39,8 +39,8 @@ func (g *Gate) gap(bytes int) time.Duration {
 	if g.Uplink <= 0 || bytes <= LargeBytes {
 		return 0
 	}
-	onUplink := copies * time.Duration(bytes) * time.Second / time.Duration(g.Uplink)
-	return min(max(onUplink-harmless, 0), LongestWait)
+	forLargest := copies*stream.MaxCommandBytes*time.Second/time.Duration(g.Uplink) - harmless
+	return time.Duration(min(max(float64(forLargest), 0)*float64(bytes)/stream.MaxCommandBytes, float64(LongestWait)))
 }
 
 // Committed notes a block, whichever core took its commands. draw is a random number from 0 to 1. It gives each core
