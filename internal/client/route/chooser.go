@@ -134,7 +134,10 @@ func (c *Chooser) pong(now time.Duration, core int, held bool) {
 
 // Answered implements Policy.
 func (c *Chooser) Answered(now, since time.Duration) {
-	c.answeredAt, c.uplink.extended = now, 0
+	c.answeredAt = now
+	if c.use == None || !c.cores[c.use].receiving { // or else its word holds for the next command too
+		c.uplink.extended = 0
+	}
 	resent := since < c.movedAt
 	if !resent {
 		c.fruitless = 0

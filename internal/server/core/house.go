@@ -117,5 +117,7 @@ func (c *Core) surveyFleet() {
 	uplink, fleet := c.relay.Uplink(), paxos.Fleet(c.relay.Fleet())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machine.SetFleet(c.compressors.measure(uplink, c.machine.View().Others().Len(), fleet))
+	fleet = c.compressors.measure(uplink, c.machine.View().Others().Len(), fleet)
+	c.machine.SetFleet(fleet)
+	c.intake.SetFleetUplink(fleet.Uplink)
 }

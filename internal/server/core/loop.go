@@ -147,7 +147,9 @@ func (c *Core) publish(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case cut := <-c.blocks:
-			c.relay.Publish(cut.Block())
+			block := cut.Block()
+			c.intake.NoteBlock(len(block.Body))
+			c.relay.Publish(block)
 		}
 	}
 }

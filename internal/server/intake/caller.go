@@ -41,6 +41,8 @@ type caller struct {
 
 	// claimed is the memory granted for messages that are not in the queue.
 	claimed int
+	// excusedUntil is until when it is told that its large commands are under way.
+	excusedUntil time.Time
 	// sending counts the answers of the response that was last handed out.
 	sending int
 	// next is the response being gathered, or nil.
@@ -135,6 +137,7 @@ func (in *Intake) dropQueued(s *caller, verdict v1.Verdict) {
 	if !s.listening {
 		return
 	}
+	in.releaseClient(s)
 	for _, r := range in.queue.remove(s.client, s) {
 		s.drop(verdict, r.firstSeq, len(r.commands))
 	}
@@ -236,8 +239,7 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 	if !kept {
 		queued.claimed, s.claimed = s.claimed, 0
 	}
-	in.queue.add(client, queued)
-	in.ready.Raise()
+	in.admit(queued)
 	return nil
 }
 
@@ -297,6 +299,7 @@ func (in *Intake) await(ctx context.Context, s *caller, finished <-chan struct{}
 		s.sending = len(r.GetAnswers())
 		if r != nil {
 			r.State, r.Reason, r.LastIndex, r.Holding = in.state.kind, in.state.reason, in.lastIndex, s.holding
+			r.Receiving = r.GetReceiving() || s.isExcused()
 			r.BacklogMicros = uint64(in.queue.backlog().Microseconds())
 			if s.toldCores != in.coresCount {
 				r.Cores, s.toldCores = in.cores, in.coresCount

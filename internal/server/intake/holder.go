@@ -112,6 +112,7 @@ func (in *Intake) claim(ctx context.Context, s *caller, bytes int) error {
 		m.grant(s, bytes)
 		return nil
 	}
+	in.releaseHolder(h)
 	var shared chan struct{}
 	if s.connection != nil {
 		if shared = s.connection.shared; s.connection.isShared {

@@ -65,6 +65,7 @@ type Intake struct {
 	cores      []string
 	coresCount int
 	queue      queue
+	large      large
 	callers    map[*caller]struct{}
 	holders    map[sequencer.Holder]*holder
 	// connections holds those of HTTP that have a call, by their remote address.
@@ -89,6 +90,7 @@ func New(core Core) *Intake {
 		anonymous:      anonymous{standIns: map[sequencer.Holder]standIn{}},
 		state:          Away("the core is starting"),
 		queue:          queue{memory: memory{limit: claimBytes}},
+		large:          large{began: time.Now()},
 		holders:        map[sequencer.Holder]*holder{},
 		connections:    map[string]*connection{},
 		callers:        map[*caller]struct{}{},
