@@ -61,14 +61,15 @@ func (m *Machine) crowds(p *Peer) bool {
 // toldQueue returns the queue to report for a neighbor's latest pieces. Their sender cannot see the other connections on a
 // link between zones, and history that keeps a short queue there can still take the live stream's share.
 func (m *Machine) toldQueue(p *Peer, envelope Envelope) time.Duration {
-	if p.Far && envelope.Waited > maxBehind && m.zoneLags() {
+	usualLag := 2*m.tuning.Margin + 2*p.Distance + m.busyFor(p) // lost packets and large commands cause so much
+	if p.Far && envelope.Waited > maxBehind && m.zoneLags(usualLag) {
 		return min(historyOverstatement*p.leastQueue, maxSpan)
 	}
 	return p.leastQueue
 }
 
-// zoneLags reports that the neighbors in the zone that follow the live stream get one imported lane in four late.
-func (m *Machine) zoneLags() bool {
+// zoneLags reports that the neighbors in the zone that follow the live stream get one imported lane in four later than usual.
+func (m *Machine) zoneLags(usual time.Duration) bool {
 	imported, late := 0, 0
 	for _, p := range m.Peers {
 		if p.Far || len(p.Status.Offers) == 0 {
@@ -80,7 +81,7 @@ func (m *Machine) zoneLags() bool {
 				continue
 			}
 			imported++
-			if r.Lag > 2*m.tuning.Margin {
+			if r.Lag > usual {
 				late++
 			}
 		}
