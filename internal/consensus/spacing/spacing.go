@@ -1,7 +1,7 @@
 // Package spacing keeps large commands apart before their commit. Each takes a relay some time to pass on, and
 // several in a row would hold up all that follows them, at every hop.
 //
-// Signal: the large blocks in the stream, and the uplink of a typical receiver.
+// Signal: the large blocks in the stream, and the narrower of the core's uplink and a typical receiver's.
 // Action: after such a block, a core holds its next large command until that uplink could have sent a few copies.
 // Bound: no command waits over LongestWait, or while MostHeldBytes wait. So the rate of a load is never capped.
 // It settles because a wait changes neither signal.
@@ -21,25 +21,27 @@ const (
 	// LongestWait and MostHeldBytes bound what one core holds. The latter is half of what a Go client has unanswered.
 	LongestWait   = 2 * stream.DeliveryDeadline
 	MostHeldBytes = 8 * stream.MaxCommandBytes
-	// copies is how many a busy relay sends.
-	copies = 3
+	// copies allows for those of a busy relay, with the rest of the stream beside them.
+	copies = 6
 	// harmless is how long those of the largest command may take without a gap. So uplinks over 252 Mbit/s hold nothing.
-	harmless = stream.DeliveryDeadline / 20
+	harmless = stream.DeliveryDeadline / 10
 )
 
 // Gate says when a core's next large command may go. The zero value holds nothing.
 type Gate struct {
-	// Uplink is that of a typical receiver in bytes a second, or 0 if there is none.
-	Uplink int
+	uplink int
 	// The fleet has passed on all large blocks at clearAt. This core's turn comes at turnAt.
 	clearAt, turnAt time.Duration
 }
 
+// SetUplinks takes the core's own and a typical receiver's, in bytes a second. The latter is 0 without receivers.
+func (g *Gate) SetUplinks(own, typical int) { g.uplink = min(own, typical) }
+
 func (g *Gate) gap(bytes int) time.Duration {
-	if g.Uplink <= 0 || bytes <= LargeBytes {
+	if g.uplink <= 0 || bytes <= LargeBytes {
 		return 0
 	}
-	forLargest := copies*stream.MaxCommandBytes*time.Second/time.Duration(g.Uplink) - harmless
+	forLargest := copies*stream.MaxCommandBytes*time.Second/time.Duration(g.uplink) - harmless
 	return time.Duration(min(max(float64(forLargest), 0)*float64(bytes)/stream.MaxCommandBytes, float64(LongestWait)))
 }
 

@@ -17,11 +17,11 @@ func TestTheGapFollowsTheUplink(t *testing.T) {
 		"no receivers":        {0, largest, 1, 0},
 		"a roomy uplink":      {32e6, largest, 100, 0},
 		"a small block":       {1000, LargeBytes, 100, 0},
-		"a thin uplink":       {3 * largest, largest, 1, 900 * time.Millisecond},
-		"two blocks":          {3 * largest, largest, 2, 1800 * time.Millisecond},
+		"a thin uplink":       {6 * largest, largest, 1, 800 * time.Millisecond},
+		"two blocks":          {6 * largest, largest, 2, 1600 * time.Millisecond},
 		"the thinnest uplink": {1, largest, 100, LongestWait},
 	} {
-		g := Gate{Uplink: c.uplink}
+		g := Gate{uplink: c.uplink}
 		for range c.blocks {
 			g.Committed(now, c.blockBytes, 0.5)
 		}
@@ -37,7 +37,7 @@ func TestAnyWaitIsBounded(t *testing.T) {
 	var now time.Duration
 	for range 100_000 {
 		now += time.Duration(random.Int64N(int64(time.Second)))
-		g.Uplink = random.IntN(1 << random.IntN(32))
+		g.uplink = random.IntN(1 << random.IntN(32))
 		if bytes := random.IntN(3 * stream.MaxCommandBytes); random.IntN(2) == 0 {
 			g.Committed(now, bytes, random.Float64())
 		} else {

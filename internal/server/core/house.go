@@ -119,5 +119,5 @@ func (c *Core) surveyFleet() {
 	defer c.mu.Unlock()
 	fleet = c.compressors.measure(uplink, c.machine.View().Others().Len(), fleet)
 	c.machine.SetFleet(fleet)
-	c.intake.SetFleetUplink(fleet.Uplink)
+	c.intake.SetUplinks(int(float64(uplink)*c.compressors.blocks.Ratio()), fleet.Uplink)
 }

@@ -31,11 +31,11 @@ type heldRun struct {
 	cameAt time.Duration
 }
 
-// SetFleetUplink tells the intake of a typical receiver's uplink, in bytes a second. With 0, no command is held.
-func (in *Intake) SetFleetUplink(uplink int) {
+// SetUplinks is spacing.Gate.SetUplinks. Until it is called, no command is held.
+func (in *Intake) SetUplinks(own, typical int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.large.gate.Uplink = uplink
+	in.large.gate.SetUplinks(own, typical)
 }
 
 // NoteBlock tells the intake of the size of a block that has just been committed.

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// On thinUplink the largest command calls for a gap of 0.9 s, and on roomyUplink for none.
-	thinUplink, roomyUplink = 3 << 20, 250e6 / 8 * 1.01
+	// On thinUplink the largest command calls for a gap of 0.8 s, and on roomyUplink for none.
+	thinUplink, roomyUplink = 6 << 20, 32e6
 	commitTime              = 30 * time.Millisecond
 )
 
@@ -34,7 +34,7 @@ func withSpacedCluster(t *testing.T, uplink int, test func(*spacedCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &spacedCluster{cluster: newCluster(t, 3, sequencer.DefaultLimits)}
 		for _, in := range c.cores {
-			in.SetFleetUplink(uplink)
+			in.SetUplinks(roomyUplink, uplink)
 			go c.commitFrom(in)
 		}
 		small := c.client(submit.Config{})

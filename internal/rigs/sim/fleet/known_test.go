@@ -13,12 +13,32 @@ import (
 	"tidewater.example/tidewater/internal/rigs/sim/fleet"
 )
 
-// These cases show the README's known issues, each on one seed. A change to gossip may draw that run anew.
-// If it is then on time, try a few hundred other seeds before you remove the mark.
+// These cases show known issues. Any change to gossip draws their runs anew, so no mark rests on one seed.
 
-// expectLate runs a case whose capacities allow every promise. Lateness is its one expected failure,
-// and only up to the longest wait that is known of it.
+// mostSeeds finds an issue that one seed in five shows, but for one time in a thousand.
+const mostSeeds = 30
+
+// expectLate runs a case whose capacities allow every promise, from its own seed on, until a run is late.
 func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, longestMs float64) {
+	t.Helper()
+	late := lateness(t, s, options, longestMs)
+	for next := *s; late == nil && next.Seed < s.Seed+mostSeeds; {
+		next.Seed++
+		if fleet.Feasible(&next, options) == nil {
+			late = lateness(t, &next, options, longestMs)
+		}
+	}
+	knownbug.Always(t, issue, late)
+}
+
+// allowLate runs only the case's own seed. It is for an issue that too few seeds show to search for one.
+func allowLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, longestMs float64) {
+	t.Helper()
+	knownbug.Sometimes(t, issue, lateness(t, s, options, longestMs))
+}
+
+// lateness returns a run's one expected failure. It is expected only up to the longest wait that is known of the case.
+func lateness(t *testing.T, s *scenario.Scenario, options fleet.Options, longestMs float64) error {
 	t.Helper()
 	if err := fleet.Feasible(s, options); err != nil {
 		t.Fatal(err)
@@ -26,13 +46,12 @@ func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.
 	options.LateUntil = time.Hour // late blocks are counted, and leave the list of violations to the other promises
 	r := run(t, s, options)
 	if len(r.Violations) > 0 || r.Delivery.Max > longestMs {
-		t.Errorf("it is worse than is known: %v", r)
+		t.Errorf("with seed %d, it is worse than is known: %v", s.Seed, r)
 	}
-	var late error
-	if r.LatePairs > 0 {
-		late = fmt.Errorf("%d deliveries were late, and took up to %.0f ms", r.LatePairs, r.Delivery.Max)
+	if r.LatePairs == 0 {
+		return nil
 	}
-	knownbug.Always(t, issue, late)
+	return fmt.Errorf("with seed %d, %d deliveries were late, and took up to %.0f ms", s.Seed, r.LatePairs, r.Delivery.Max)
 }
 
 func expectOnTime(t *testing.T, s *scenario.Scenario, options fleet.Options) {
@@ -42,12 +61,10 @@ func expectOnTime(t *testing.T, s *scenario.Scenario, options fleet.Options) {
 	}
 }
 
-func expectLateDraw(t *testing.T, issue string, draw, seed int64) {
+func expectLateDraw(t *testing.T, issue string, draw int64) {
 	t.Helper()
 	text, options := fleet.Wide(draw)
-	s := parse(t, text)
-	s.Seed = seed
-	expectLate(t, issue, s, options, 4200)
+	expectLate(t, issue, parse(t, text), options, 4200)
 }
 
 func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
@@ -62,12 +79,17 @@ func TestFleetsWithRoomToSpareAreOnTime(t *testing.T) {
 			}
 		})
 	}
-	for name, c := range map[string]struct{ draw, seed int64 }{
-		"a load that steps up": {200016, 200037}, "a cold start": {200029, 200029}, "a very long link": {176, 176},
-	} {
+	t.Run("a load that steps up", func(t *testing.T) {
+		t.Parallel()
+		text, options := fleet.Wide(200016)
+		s := parse(t, text)
+		s.Seed = 200037
+		expectOnTime(t, s, options)
+	})
+	for name, draw := range map[string]int64{"a cold start": 200029, "a very long link": 176} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectLateDraw(t, "Some fleets get late deliveries although they have room", c.draw, c.seed)
+			expectLateDraw(t, "Some fleets get late deliveries although they have room", draw)
 		})
 	}
 }
@@ -98,7 +120,7 @@ func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
 // With processors to spare, the same draw's worst wait is 1.1 s.
 func TestHostsWithLittleTimeToSpareAreOnTime(t *testing.T) {
 	t.Parallel()
-	expectLateDraw(t, "Receivers on busy machines are late", 701205, 701205)
+	expectLateDraw(t, "Receivers on busy machines are late", 701205)
 }
 
 // longestWaitForLarge is the longest known wait for commands of 1 MiB, in ms.
@@ -153,8 +175,8 @@ func TestLiarsBehindALongLinkMakeNobodyLate(t *testing.T) {
 	expectOnTime(t, s, options)
 	s.Seed = 2039
 	expectOnTime(t, s, options)
-	s.Seed = 2184 // about one seed in thirty is late
-	expectLate(t, "A hostile receiver can slow others down", s, options, 7000)
+	s.Seed = 2184
+	allowLate(t, "A hostile receiver can slow others down", s, options, 7000)
 }
 
 func TestFewReceiversMoveAtOnceWhenAllUplinksNarrow(t *testing.T) {
@@ -200,5 +222,5 @@ func TestACrowdThatReturnsToSharedHostsMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	s := parse(t, westernCrowd)
 	s.Seed = 3
-	expectLate(t, "Receivers on busy machines are late", s, onSharedHosts(s, 1.6), 4200)
+	allowLate(t, "Receivers on busy machines are late", s, onSharedHosts(s, 1.6), 4200)
 }

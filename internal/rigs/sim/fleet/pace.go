@@ -62,7 +62,7 @@ func (f *fleet) replan() {
 func (f *fleet) leadersView() *paxos.View {
 	self := record.Core(min(int(f.leader.ID), record.MaxCores-1))
 	v := &paxos.View{Now: f.Now(), Self: self, Fleet: paxos.Fleet(f.leader.life.Fleet())}
-	v.Fleet.Uplink = f.plainUplink(f.leader)
+	v.Fleet.Uplink = f.plainRate(v.Fleet.Uplink)
 	for i, core := range f.cores[:min(len(f.cores), record.MaxCores)] {
 		c := record.Core(i)
 		if v.All |= paxos.Only(c); !core.live {
@@ -79,9 +79,9 @@ func (f *fleet) leadersView() *paxos.View {
 	return v
 }
 
-// plainUplink returns that of a core's typical neighbor, in bytes before compression.
-func (f *fleet) plainUplink(core *node) int {
-	return int(min(float64(core.life.Fleet().Uplink)/f.compressedShare(), math.MaxInt/2))
+// plainRate returns what a line carries in bytes before compression.
+func (f *fleet) plainRate(rate int) int {
+	return int(min(float64(rate)/f.compressedShare(), math.MaxInt/2))
 }
 
 // votesReach returns how long after a proposal a live core has a majority's votes.

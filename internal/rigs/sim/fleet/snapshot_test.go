@@ -57,11 +57,12 @@ func TestASnapshotFromSeveralCoresMakesNoOtherReaderLate(t *testing.T) {
 	}
 }
 
-// About one seed in twenty is late.
 func TestASnapshotOnALineThatTheStreamHalfFillsMakesNobodyLate(t *testing.T) {
 	t.Parallel()
 	s := parse(t, fmt.Sprintf(loneDepot, "20ms", 1, 3))
 	s.Seed = 13
 	expectOnTime(t, s, fleet.Options{})
-	expectLate(t, "On the thinnest lines, a snapshot can make a depot's other readers late", s, fleet.Options{SecondApplication: true}, 4200)
+	for s.Seed = 1; s.Seed <= 20; s.Seed++ {
+		expectOnTime(t, s, fleet.Options{SecondApplication: true})
+	}
 }

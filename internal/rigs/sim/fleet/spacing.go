@@ -60,7 +60,7 @@ func (f *fleet) surveyGates() {
 		if !c.live {
 			c = f.leader
 		}
-		f.gates.each[i].Uplink = f.plainUplink(c)
+		f.gates.each[i].SetUplinks(f.plainRate(c.life.Uplink()), f.plainRate(c.life.Fleet().Uplink))
 	}
 }
 
