@@ -122,14 +122,20 @@ func (m *Machine) mayImport(l *lane, present, offer candidate) bool {
 		return false
 	case m.meetsQueue(l) && sameLink(present.peer, offer.peer): // the move would add a copy to a full link
 		return false
-	case present.grade < strained && !behind && m.Now < l.track.keepsLinksUntil && !sameLink(present.peer, offer.peer):
-		return false // the cheaper link is probably the one that it has just left, and only seems free because it has
+	case !behind && m.keepsLink(l, present, offer.peer):
+		return false
 	case m.replacesImport(l, offer.peer):
 		return slow || (!m.atOwnLimit(l) && q.Load <= q.Most)
 	case m.isLate(l) && m.gains(l), behind && !m.hasShown(l):
 		return false
 	}
 	return room && (slow || present.ailing(m.slack(present.peer)))
+}
+
+// keepsLink reports a lane with a sound parent, soon after its track has left a slow import. A cheaper link is probably
+// the one that it has left, which seems free only because it has.
+func (m *Machine) keepsLink(l *lane, present candidate, other *Peer) bool {
+	return present.grade < strained && m.Now < l.track.keepsLinksUntil && !sameLink(present.peer, other)
 }
 
 // outgrown reports a parent in the zone that is too weak to relay, and holds back history or sheds a relay.

@@ -18,8 +18,9 @@ import (
 const (
 	// LargeBytes is the most that a small command or block has.
 	LargeBytes = stream.MaxPieceBytes
-	// LongestWait and MostHeldBytes bound what one core holds. The latter is half of what a Go client has unanswered.
-	LongestWait   = 2 * stream.DeliveryDeadline
+	// LongestWait bounds the time for which a core holds a command.
+	LongestWait = 2 * stream.DeliveryDeadline
+	// MostHeldBytes is half of what a Go client may have unanswered, so that a bulk load goes on.
 	MostHeldBytes = 8 * stream.MaxCommandBytes
 	// copies allows for those of a busy relay, with the rest of the stream beside them.
 	copies = 6
