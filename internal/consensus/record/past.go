@@ -74,9 +74,9 @@ func (p Past) Next(offers []Offer, rank uint64) (Bootstrap, error) {
 func (p Past) following(draft Offer, floor, draw uint64) Bootstrap {
 	next := Bootstrap{Stage: Pledged, Epoch: draft.Bootstrap.Epoch, Opener: draft.Bootstrap.Opener}
 	floor = max(floor, next.Epoch.Parent, next.Opener.Branch.Number, next.Opener.Restores)
-	lead := draft.Bootstrap.ClientLead()
+	lead := p.leadFor(draft.Bootstrap)
 	for _, earlier := range slices.Backward(p) {
-		floor, lead = max(floor, earlier.Epoch.Number), max(lead, earlier.ClientLead())
+		floor = max(floor, earlier.Epoch.Number)
 		if next.IsRestore() && earlier.IsRestore() && earlier.Epoch.Number != 0 {
 			next.Epoch = next.Epoch.Recalling(next.Opener.Branch, earlier.Epoch, earlier.Opener.Branch)
 		}
@@ -227,8 +227,13 @@ func (m meeting) canFinish(c Bootstrap) bool {
 
 func (m meeting) checkMajority() error {
 	drafted := m.names(func(o Offer) bool { return m.votes(o) && o.Founder != 0 })
-	if len(drafted) >= m.majority() {
+	damaged := m.names(func(o Offer) bool { return m.votes(o) && o.Founder != 0 && o.Damaged })
+	if len(drafted)-len(damaged) >= m.majority() {
 		return nil
+	}
+	if len(damaged) > 0 {
+		return fmt.Errorf("the log of %s is damaged, or is a copy of one that has served since; format or restore those cores again",
+			strings.Join(damaged, ", "))
 	}
 	empty := strings.Join(m.names(func(o Offer) bool { return m.votes(o) && o.Founder == 0 }), ", ")
 	if learners := m.names(func(o Offer) bool { return !m.votes(o) && o.Founder != 0 }); len(learners) > 0 {
