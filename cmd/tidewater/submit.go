@@ -87,18 +87,21 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	s.endInput = endInput
 	go func() {
 		if err := client.Ready(ctx); errors.Is(err, tidewater.ErrDenied) {
-			s.end(err)
+			s.end(tidewater.ErrDenied)
 		}
 	}()
 	go func() { endInput(s.send(input, commands)) }()
 	go func() {
 		<-input.Done()
 		_ = client.Flush(ctx) // it fails only once ctx has ended
-		client.Close()
+		client.Abandon(cmp.Or(context.Cause(ctx), tidewater.ErrClosed))
 		close(s.results)
 	}()
 	err = s.print(c.Timeout)
-	if cause := cmp.Or(context.Cause(ctx), context.Cause(input)); !errors.Is(cause, errAllSent) {
+	if ctx.Err() != nil {
+		return errors.Join(client.Explain(context.Cause(ctx)), err)
+	}
+	if cause := context.Cause(input); !errors.Is(cause, errAllSent) {
 		return errors.Join(cause, err)
 	}
 	return err

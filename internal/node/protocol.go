@@ -47,6 +47,10 @@ func (p Protocol) servers() []identity.Role {
 // refusalGrace is how long a refused peer has to read the reason.
 const refusalGrace = time.Second
 
+// acceptsAtOnce is how many connections a node takes before it lets other work run. To read their first
+// messages takes about a millisecond.
+const acceptsAtOnce = 16
+
 // Handle serves a protocol to the roles that may speak it. Each connection's
 // handler has its own goroutine, and the connection is closed when it returns.
 func (n *Node) Handle(p Protocol, handler func(*transport.Conn)) {
@@ -103,20 +107,28 @@ func (n *Node) dialEnded(addr string, cause error) {
 
 // Dial is Node.Dial for a holder that runs no node. A nil network is TCP.
 func Dial(ctx context.Context, credentials *identity.Credentials, network transport.Network, addr string, p Protocol) (*transport.Conn, error) {
+	conn, _, err := DialLearning(ctx, credentials, network, addr, p)
+	return conn, err
+}
+
+// DialLearning is Dial, with the function that revocation.NewLearningConn returns.
+func DialLearning(
+	ctx context.Context, credentials *identity.Credentials, network transport.Network, addr string, p Protocol,
+) (_ *transport.Conn, learning func() bool, _ error) {
 	endpoint := transport.NewEndpoint(credentials, network)
 	endpoint.RenewIfDue(ctx, addr)
 	s, err := endpoint.Dial(ctx, addr, string(p), p.servers())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	endpoint.TendCertificates(s, addr)
-	conn := revocation.NewConn(s, credentials, func(pem []byte) error {
+	conn, learning := revocation.NewLearningConn(s, credentials, func(pem []byte) error {
 		_, badRevocation := credentials.AddRevocations(pem)
 		_, badHistory := credentials.AddHistory(pem)
 		return errors.Join(badRevocation, badHistory, credentials.CheckRevoked(s.Peer))
 	})
 	revocation.TellHistory(conn, credentials)
-	return conn, nil
+	return conn, learning, nil
 }
 
 // enroll admits a session, with its Conn if it is framed. It checks revocations
@@ -140,7 +152,7 @@ func (n *Node) enroll(s *transport.Session, conn *transport.Conn) error {
 }
 
 func (n *Node) acceptLoop() {
-	for {
+	for accepted := 1; ; accepted++ {
 		plain, err := n.listener.Accept()
 		if n.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
 			if err == nil {
@@ -153,17 +165,37 @@ func (n *Node) acceptLoop() {
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		greeted := n.sessions.Greet(plain)
-		n.tasks.Go(func() {
-			s, err := n.endpoint.Accept(n.ctx, plain, n.protocols())
-			if err == nil {
-				n.route(s, greeted)
-				return
-			}
-			if greeted(); !hungUp(err) {
-				n.refused(plain.RemoteAddr().String(), err)
-			}
-		})
+		handshake := n.sessions.Greet(plain, kindOf)
+		n.tasks.Go(func() { n.admit(handshake) })
+		if accepted%acceptsAtOnce == 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func (n *Node) admit(handshake *quota.Handshake) {
+	s, err := n.endpoint.AcceptPaced(n.ctx, handshake, n.protocols())
+	if err == nil {
+		n.route(s, handshake.Done)
+	} else if !hungUp(err) {
+		n.refused(handshake.RemoteAddr().String(), err)
+	}
+}
+
+// kindOf sorts a caller by the protocols that it offers.
+func kindOf(protocols []string) quota.Kind {
+	offers := func(p Protocol) bool { return slices.Contains(protocols, string(p)) }
+	switch {
+	case offers(Control) || offers(Payload):
+		return quota.KindCore
+	case offers(Gossip) || offers(Fleet):
+		return quota.KindReceiver
+	case offers(Submit):
+		return quota.KindGoClient
+	case offers(identity.OperatorHint):
+		return quota.KindOperator
+	default:
+		return quota.KindOther
 	}
 }
 

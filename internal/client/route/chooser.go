@@ -1,7 +1,9 @@
 package route
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/base/estimate"
@@ -31,6 +33,7 @@ type Chooser struct {
 	random  *rand.Rand
 	commits *estimate.Window
 	uplink  uplink
+	links   links
 	// oneAddress says that the client was given only the first address.
 	oneAddress bool
 
@@ -62,6 +65,7 @@ type Chooser struct {
 func NewChooser(cores int, random *rand.Rand) *Chooser {
 	c := &Chooser{random: random, commits: estimate.NewWindow(commitSamples), use: None, oneAddress: cores == 1}
 	c.uplink.transfer = leastTransfer
+	c.links = links{rate: estimate.Rate{Memory: rateMemory}, short: true, nextVisitAt: c.scatter(forgiveness)}
 	c.grow(cores)
 	return c
 }
@@ -69,7 +73,7 @@ func NewChooser(cores int, random *rand.Rand) *Chooser {
 // grow makes room for cores that the client has learned of.
 func (c *Chooser) grow(cores int) {
 	for len(c.cores) < cores {
-		c.cores = append(c.cores, core{rank: c.random.Uint64(), distances: estimate.NewWindow(roundTripSamples)})
+		c.cores = append(c.cores, newCore(c.random.Uint64()))
 	}
 }
 
@@ -84,13 +88,18 @@ func (c *Chooser) Connected(now time.Duration, core int) {
 func (c *Chooser) Lost(now time.Duration, core int) {
 	c.grow(core + 1)
 	k := &c.cores[core]
-	k.connected, k.tried, k.pinging, k.holding, k.flowing = false, true, false, false, false
+	k.connected, k.pinging, k.holding, k.flowing, k.name = false, false, false, false, ""
 	k.state, k.stateAt, k.dropped, k.receiving = Down, now, false, false
+	c.noteLoss(now, core)
 }
 
 // Heard implements Policy.
 func (c *Chooser) Heard(now time.Duration, core int, report Report) {
 	k := &c.cores[core]
+	if k.state == Down {
+		c.links.refusals = 0
+	}
+	k.name, k.failures = report.Name, 0
 	k.backlogged = report.Backlog >= c.slack()
 	if k.tried && (report.State != k.state || k.backlogged || c.silent(k, now)) {
 		k.trustAt = max(k.trustAt, now+c.scatter(lasting))
@@ -165,6 +174,7 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 		c.watch(work)
 	}
 	c.plan.Use = c.use
+	c.chooseLinks(work)
 	// Gathering adds at most a 16th to a commit. A pause far below the
 	// negligible cannot be timed, and would save little.
 	if linger := min(c.commits.Quantile(0.5)/16, negligible/2); linger >= negligible/16 {
@@ -173,7 +183,7 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 	return c.plan
 }
 
-// keepInTouch measures every core now and then, and drops dead connections. So it does with one on which
+// keepInTouch measures every link now and then, and drops dead connections. So it does with one on which
 // an upload that was given up still takes the line.
 func (c *Chooser) keepInTouch() {
 	for i := range c.cores {
@@ -256,12 +266,20 @@ func (c *Chooser) replace() {
 
 // refused reports whether some core refuses, and the others had their say.
 func (c *Chooser) refused() bool {
-	refusing, tried := false, true
-	for i := range c.cores {
-		refusing = refusing || c.cores[i].state == Refusing
-		tried = tried && c.cores[i].tried
+	if !c.someRefuse() {
+		return false
 	}
-	return refusing && (tried || c.reached(stream.DeliveryDeadline))
+	for i := range c.cores {
+		k := &c.cores[i]
+		if !k.tried && (!c.links.kept.Has(i) || !c.reached(k.hopeAt+stream.DeliveryDeadline)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Chooser) someRefuse() bool {
+	return slices.ContainsFunc(c.cores, func(k core) bool { return k.state == Refusing })
 }
 
 // watch judges the core in use.
@@ -398,18 +416,23 @@ func (c *Chooser) standby() int {
 // best returns the highest-ranked of the nearest cores that serve and are allowed.
 func (c *Chooser) best(allowed func(int, *core) bool) int {
 	var fit Set
-	best := None
 	for i := range c.cores {
 		if k := &c.cores[i]; k.state == Serving && !c.silent(k, c.now) && allowed(i, k) {
 			fit |= 1 << i
-			if best == None || k.distance() < c.cores[best].distance() {
-				best = i
-			}
 		}
 	}
-	nearest := best
-	for i := range c.cores {
-		if k := &c.cores[i]; fit.Has(i) && k.rank > c.cores[best].rank && near(k.distance(), c.cores[nearest].distance(), 1) {
+	return c.nearest(fit, (*core).distance)
+}
+
+// nearest returns the highest-ranked of the nearest cores in a set, or None.
+func (c *Chooser) nearest(among Set, distance func(*core) time.Duration) int {
+	least := time.Duration(math.MaxInt64)
+	for i := range among.All {
+		least = min(least, distance(&c.cores[i]))
+	}
+	best := None
+	for i := range among.All {
+		if k := &c.cores[i]; near(distance(k), least, 1) && (best == None || k.rank > c.cores[best].rank) {
 			best = i
 		}
 	}

@@ -12,10 +12,19 @@ type core struct {
 	// spreads clients evenly and gives each a home to return to.
 	rank uint64
 
+	name string
+	// probe is how long a plain connection took.
+	probe time.Duration
+	// failures counts the connections that have failed since the core was last heard. It is not dialed before dialAt.
+	failures int
+	dialAt   time.Duration
+	// hopeAt is when it was last dialed or sound.
+	hopeAt time.Duration
+
 	connected   bool
 	connectedAt time.Duration
 	dropped     bool // is to be connected anew
-	tried       bool // has answered or failed at least once
+	tried       bool // has answered or failed, and the client has not hung up since
 	state       State
 	stateAt     time.Duration
 	holding     bool
@@ -40,6 +49,23 @@ type core struct {
 	trustAt   time.Duration
 	offences  int
 	offenceAt time.Duration
+}
+
+func newCore(rank uint64) core {
+	return core{rank: rank, distances: estimate.NewWindow(roundTripSamples), probe: unknownDistance, dialAt: leastGrace}
+}
+
+// reach is the distance of a core that may never have had a link.
+func (k *core) reach() time.Duration {
+	if k.distances.Len() == 0 {
+		return k.probe
+	}
+	return k.distance()
+}
+
+// overdueBefore orders cores for a visit. Ranks keep clients from visiting the same one.
+func (k *core) overdueBefore(other *core) bool {
+	return k.hopeAt < other.hopeAt || k.hopeAt == other.hopeAt && k.rank > other.rank
 }
 
 // distance is the round trip without the queues on the way.

@@ -1,9 +1,12 @@
-// Package route decides which core a client sends to, and when it gives up on
+// Package route decides which cores a client connects to, which it sends to, and when it gives up on
 // one. It is pure: reports and the time go in, a Plan comes out. Package submit
 // carries plans out, and is right for any plan.
 package route
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
 	// None stands for no core.
@@ -18,6 +21,16 @@ type Set uint64
 // Has reports whether a core is in the set.
 func (s Set) Has(core int) bool { return s>>core&1 == 1 }
 
+// Len returns how many cores are in the set.
+func (s Set) Len() int { return bits.OnesCount64(uint64(s)) }
+
+// All yields the cores in the set.
+func (s Set) All(yield func(core int) bool) {
+	for s != 0 && yield(bits.TrailingZeros64(uint64(s))) {
+		s &= s - 1
+	}
+}
+
 // State is what a client knows of a core.
 type State uint8
 
@@ -31,6 +44,8 @@ const (
 
 // Report is what every response says of the core that sent it.
 type Report struct {
+	// Name is that in the core's credentials, if it has shown any.
+	Name  string
 	State State
 	// Pong answers the ping that was outstanding.
 	Pong bool
@@ -49,6 +64,8 @@ type Work struct {
 	// Since is when the oldest unanswered command was submitted, and Bytes its size.
 	Since time.Duration
 	Bytes int
+	// Answered counts the commands that have been answered so far, and AnsweredBytes their bytes.
+	Answered, AnsweredBytes uint64
 }
 
 // Plan is what to do now.
@@ -60,6 +77,8 @@ type Plan struct {
 	Resend bool
 	// Refuse fails the commands that cannot have been logged.
 	Refuse bool
+	// Keep are the cores to be connected to. The client hangs up on the others.
+	Keep Set
 	// Ping these cores, and connect anew to those in Drop.
 	Ping, Drop Set
 	// Linger is how long to gather commands after each message.
@@ -70,9 +89,13 @@ type Plan struct {
 
 // Policy makes a client's choices.
 type Policy interface {
+	// Probed reports, once for each address, how long it took to reach it without a handshake.
+	Probed(now time.Duration, core int, took time.Duration, reached bool)
 	// Connected and Lost report that a connection began, or ended or failed to begin.
 	Connected(now time.Duration, core int)
 	Lost(now time.Duration, core int)
+	// Full follows Lost if the core had no room for the client.
+	Full(now time.Duration, core int)
 	// Heard reports a response.
 	Heard(now time.Duration, core int, report Report)
 	// Answered reports that the oldest work, submitted at since, was answered.

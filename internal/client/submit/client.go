@@ -12,6 +12,7 @@ package submit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -134,7 +135,7 @@ func Start(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	if learns {
-		config.Open = framedOpener(ctx, credentials, config.Network, slices.Clone(config.Cores))
+		config.Open = framedOpener(ctx, credentials, config.Network, len(config.Cores))
 	}
 	c := &Client{
 		started: time.Now(), stop: stop, deliverable: wake.New(), policy: config.Policy, use: route.None,
@@ -148,6 +149,11 @@ func Start(config Config) (*Client, error) {
 		l := &link{place: len(c.links), address: address, wake: wake.New()}
 		c.links = append(c.links, l)
 		c.running.Go(func() { c.connect(ctx, l, config.Open, config.Denied) })
+		if learns && max(len(config.Cores), len(c.links)) > route.LeastLinks {
+			c.running.Go(func() { c.probe(ctx, l.place, address, cmp.Or[transport.Network](config.Network, transport.TCP{})) })
+		} else { // There is no choice to make, or no way to measure.
+			c.policy.Probed(time.Since(c.started), l.place, 0, false)
+		}
 		return l
 	}
 	for _, address := range config.Cores {
@@ -276,11 +282,21 @@ func (c *Client) Flush(ctx context.Context) error {
 }
 
 // Close ends the unanswered commands, and waits for their callbacks.
-func (c *Client) Close() {
+func (c *Client) Close() { c.Abandon(c.Explain(ErrClosed)) }
+
+// Abandon is Close with the cause that those commands are to name.
+func (c *Client) Abandon(cause error) {
 	c.mu.Lock()
-	c.fail(c.explain(ErrClosed))
+	c.fail(cause)
 	c.mu.Unlock()
 	c.running.Wait()
+}
+
+// Explain adds to an error what is wrong with the cores.
+func (c *Client) Explain(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.explain(err)
 }
 
 func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func(Result)) (*command, error) {

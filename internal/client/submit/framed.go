@@ -1,17 +1,19 @@
 package submit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
+	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/loan"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/stream"
@@ -20,8 +22,15 @@ import (
 // MaxMessageBytes is the size of the largest message of a Pipeline call.
 const MaxMessageBytes = 2 << 20
 
-// dialTimeout is long because a handshake takes three round trips.
-const dialTimeout = 2 * stream.DeliveryDeadline
+const (
+	// reachTimeout is for a core's machine to answer.
+	reachTimeout = 2 * stream.DeliveryDeadline
+	// dialTimeout is long because the handshake may be one of thousands. To begin anew would add to
+	// their work, and the policy tries other cores meanwhile.
+	dialTimeout = 5 * stream.DeliveryDeadline
+)
+
+var errUnreached = fmt.Errorf("no connection within %v", reachTimeout)
 
 // buffers is shared, so that an idle connection holds no memory.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -90,27 +99,48 @@ func (f *Framed[Out, In, InPointer]) admit(bytes int) error {
 }
 
 // framedOpener holds its calls back until the cores have had their chance to tell which of them is revoked.
-func framedOpener(life context.Context, credentials *identity.Credentials, network transport.Network, cores []string) Opener {
-	informed := make(chan struct{})
-	go func() {
-		defer close(informed)
-		if len(cores) > 1 {
-			asking, hangUp := context.WithCancel(life)
-			defer hangUp() // Later revocations come on the calls.
-			revocation.Follow(asking, credentials, network, cores)
-		}
-	}()
+func framedOpener(life context.Context, credentials *identity.Credentials, network transport.Network, cores int) Opener {
+	inquiry := newInquiry(life, cores)
 	return func(ctx context.Context, address string) (Stream, error) {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		conn, err := node.Dial(dialing, credentials, network, address, node.Submit)
+		unreached := time.AfterFunc(reachTimeout, cancel)
+		defer unreached.Stop()
+		var reachedAt time.Time
+		dialing = transport.OnReached(dialing, func() {
+			reachedAt = time.Now()
+			unreached.Stop()
+		})
+		conn, learning, err := node.DialLearning(dialing, credentials, network, address, node.Submit)
 		if err != nil {
-			return nil, err
+			inquiry.note(address, "")
+			return nil, explainDial(err, reachedAt)
 		}
 		context.AfterFunc(ctx, conn.Close)
-		<-informed
-		return &Framed[*v1.PipelineRequest, v1.PipelineResponse, *v1.PipelineResponse]{Conn: conn}, nil
+		call := new(coreCall)
+		call.Conn = conn
+		err = inquiry.hear(dialing, call, learning)
+		if err != nil {
+			inquiry.note(address, "")
+			return nil, cmp.Or(dialing.Err(), err)
+		}
+		inquiry.note(address, conn.Peer().Name)
+		<-inquiry.ctx.Done()
+		return call, nil
 	}
+}
+
+// explainDial says what a failed dial means. reachedAt is when the core's machine answered, if it did.
+func explainDial(err error, reachedAt time.Time) error {
+	cut := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+	switch {
+	case reachedAt.IsZero() && errors.Is(err, context.Canceled):
+		return errUnreached
+	case cut && !reachedAt.IsZero() && time.Since(reachedAt) > stream.DeliveryDeadline/20:
+		// A core that has too many handshakes drops the oldest. A proxy that leads nowhere hangs up at once.
+		return fmt.Errorf("%w, or the core is %w", err, transport.ErrBusy)
+	}
+	return err
 }
 
 // turnedDown reports whether a link failed for a reason that does not pass. A core whose own

@@ -6,19 +6,19 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/route"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// The pause between attempts to connect doubles from the first to the last.
-const (
-	firstRedial = stream.DeliveryDeadline / 100
-	lastRedial  = stream.DeliveryDeadline / 4
-)
+// leastRedial is the pause between two connections of a link, whatever the policy says.
+const leastRedial = stream.DeliveryDeadline / 200
 
-var errSilent = errors.New("it stopped answering")
+var (
+	errSilent = errors.New("it stopped answering")
+	errSpare  = errors.New("the client has links enough")
+)
 
 // Stream is a client's end of one Pipeline call. Send does not keep its request.
 type Stream interface {
@@ -29,14 +29,18 @@ type Stream interface {
 // Opener starts a call to a core. Both of its methods fail once ctx ends.
 type Opener func(ctx context.Context, address string) (Stream, error)
 
-// link is the way to one core. A client keeps every link connected, so that a
-// move needs no handshake.
+// link is the way to one core. It is connected while the policy keeps it.
 type link struct {
 	place   int
 	address string
-	wake    wake.Signal // for the writer
+	wake    wake.Signal // for the writer, or for connect while there is none
 	// learned says that a core told of the address.
 	learned bool
+	kept    bool
+	// hangUp ends the connection or the dial; it is nil without either.
+	hangUp context.CancelCauseFunc
+	// name is the core's, if the connection shows it.
+	name string
 
 	// What the next request owes the core.
 	// ask is for an id or, of a core that refuses, for the verdicts on the oldest commands.
@@ -48,45 +52,96 @@ type link struct {
 	trouble error
 }
 
-// connect keeps a link connected until ctx ends.
+// probe measures the way to a core by a connection without a handshake, which costs the core almost nothing.
+func (c *Client) probe(ctx context.Context, place int, address string, network transport.Network) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	began := time.Now()
+	conn, err := network.Dial(ctx, address)
+	took := time.Since(began)
+	if err == nil {
+		_ = conn.Close() // nothing was sent
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Since(c.started)
+	c.policy.Probed(now, place, took, err == nil)
+	c.steer(now)
+}
+
+// connect connects a link whenever it is kept, until ctx ends.
 func (c *Client) connect(ctx context.Context, l *link, open Opener, denied func(error)) {
-	backoff := retry.NewJittered(firstRedial, lastRedial)
 	for {
-		err := c.converse(ctx, l, open)
-		c.mu.Lock()
-		if l.state != route.Down {
-			backoff.Reset()
+		connection, address := c.awaitKept(ctx, l)
+		if connection == nil {
+			return
 		}
-		l.drop, l.state, l.trouble = nil, route.Down, err
-		now := time.Since(c.started)
-		c.policy.Lost(now, l.place)
-		c.steer(now)
-		c.broadcast()
-		if denied != nil {
-			if err := c.denied(rejected); err != nil {
-				denied(err)
-			}
-		}
-		c.mu.Unlock()
-		if backoff.Wait(ctx) != nil {
+		err := c.converse(connection, l, address, open)
+		c.lose(l, err, context.Cause(connection), denied)
+		if wake.After(ctx, leastRedial) != nil {
 			return
 		}
 	}
 }
 
-// converse runs one connection, and returns why it ended.
-func (c *Client) converse(ctx context.Context, l *link, open Opener) error {
-	ctx, drop := context.WithCancelCause(ctx)
-	defer drop(nil)
+// awaitKept returns the context and the address of a link's next connection, or nil once ctx has ended.
+func (c *Client) awaitKept(ctx context.Context, l *link) (connection context.Context, address string) {
+	for {
+		c.mu.Lock()
+		if l.kept {
+			connection, l.hangUp = context.WithCancelCause(ctx)
+			address = l.address
+		}
+		c.mu.Unlock()
+		if connection != nil {
+			return connection, address
+		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return nil, ""
+		}
+	}
+}
+
+// lose notes why a connection has ended. The cause is what had ended its context, if anything.
+func (c *Client) lose(l *link, err, cause error, denied func(error)) {
 	c.mu.Lock()
-	address := l.address
-	c.mu.Unlock()
+	defer c.mu.Unlock()
+	l.hangUp(nil)
+	l.hangUp, l.drop, l.state = nil, nil, route.Down
+	if c.failure != nil {
+		return
+	}
+	if !errors.Is(cause, errSpare) {
+		l.trouble = err
+	}
+	now := time.Since(c.started)
+	c.policy.Lost(now, l.place)
+	if errors.Is(err, transport.ErrBusy) {
+		c.policy.Full(now, l.place)
+	}
+	c.steer(now)
+	c.broadcast()
+	if denied != nil {
+		if err := c.denied(rejected); err != nil {
+			denied(err)
+		}
+	}
+}
+
+// converse runs one connection, and returns why it ended.
+func (c *Client) converse(ctx context.Context, l *link, address string, open Opener) error {
 	call, err := open(ctx, address)
 	if err != nil {
 		return err
 	}
 	c.mu.Lock()
+	drop := l.hangUp
 	l.drop = drop
+	if framed, ok := call.(*coreCall); ok {
+		l.name = framed.Conn.Peer().Name
+	}
 	if c.use == l.place {
 		c.sendTo(l.place)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -32,8 +33,10 @@ func (c *Client) steer(now time.Duration) {
 	if c.known && len(c.window.commands) > 0 {
 		work = route.Work{Waiting: true, Since: c.window.commands[0].queuedAt, Bytes: len(c.window.commands[0].data)}
 	}
+	work.Answered, work.AnsweredBytes = c.window.answered, c.window.answeredBytes
 	plan := c.policy.Plan(now, work)
 	for _, l := range c.links {
+		l.keep(plan.Keep.Has(l.place) || plan.Use == l.place)
 		if plan.Ping.Has(l.place) {
 			l.ping = true
 			l.wake.Raise()
@@ -59,6 +62,17 @@ func (c *Client) steer(now time.Duration) {
 		c.wakeAt = plan.Wake
 		c.timer.Reset(plan.Wake - now)
 	}
+}
+
+// keep has a link connect, or hang up.
+func (l *link) keep(kept bool) {
+	if kept && !l.kept {
+		l.wake.Raise()
+	}
+	if !kept && l.hangUp != nil {
+		l.hangUp(errSpare)
+	}
+	l.kept = kept
 }
 
 // sendTo starts sending all that is unanswered to a core.
@@ -123,7 +137,7 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 		l.trouble = errors.New(response.GetReason())
 	}
 	c.policy.Heard(now, l.place, route.Report{
-		State: l.state, Pong: response.GetPong(), Holding: response.GetHolding(), LastIndex: response.GetLastIndex(),
+		Name: l.name, State: l.state, Pong: response.GetPong(), Holding: response.GetHolding(), LastIndex: response.GetLastIndex(),
 		Backlog: time.Duration(response.GetBacklogMicros()) * time.Microsecond, Receiving: response.GetReceiving(),
 	})
 	c.learnCores(response.GetCores())
@@ -194,16 +208,28 @@ func (c *Client) apply(l *link, answer *v1.Answer, at time.Time) (resend bool) {
 	return false
 }
 
-// explain adds to an error what is wrong with each core.
+// whichCore is the start of a connection's error, which says only where it led.
+var whichCore = regexp.MustCompile(`^(core \S+|dial tcp \S+|handshake with \S+ for \S+): `)
+
+// explain adds to an error what is wrong with each core. Cores that have the same trouble share one mention of it.
 func (c *Client) explain(err error) error {
 	var troubles []string
+	addresses := map[string][]string{}
 	for _, l := range c.links {
-		if l.trouble != nil {
-			troubles = append(troubles, fmt.Sprintf("%s: %v", l.address, l.trouble))
+		if l.trouble == nil {
+			continue
 		}
+		trouble := whichCore.ReplaceAllString(l.trouble.Error(), "")
+		if addresses[trouble] == nil {
+			troubles = append(troubles, trouble)
+		}
+		addresses[trouble] = append(addresses[trouble], l.address)
 	}
 	if len(troubles) == 0 {
 		return err
+	}
+	for i, trouble := range troubles {
+		troubles[i] = strings.Join(addresses[trouble], ", ") + ": " + trouble
 	}
 	return fmt.Errorf("%w (%s)", err, strings.Join(troubles, "; "))
 }

@@ -43,6 +43,8 @@ type window struct {
 	base     uint64
 	// cursor is the next to send to the core in use, from base to end.
 	cursor uint64
+	// answered counts the commands that have left at the front.
+	answered, answeredBytes uint64
 	// failed says that some command has ended with an error for its caller, who may try it again under a later number.
 	failed bool
 }
@@ -104,6 +106,8 @@ func (w *window) attemptOldest(r *v1.PipelineRequest) {
 func (w *window) shiftAnswered(to []*command) []*command {
 	for len(w.commands) > 0 && w.commands[0].answered {
 		to = append(to, w.commands[0])
+		w.answered++
+		w.answeredBytes += uint64(w.commands[0].bytes())
 		w.bytes -= w.commands[0].bytes()
 		w.commands[0].data = nil
 		w.commands[0] = nil

@@ -262,8 +262,15 @@ func (c *Credentials) ServerTLS(protocols ...string) *tls.Config {
 	return config
 }
 
+// OperatorHint is an ALPN name that an operator or a monitor offers last, and that no node picks. It lets their
+// handshakes pass those of a crowd, and proves nothing.
+const OperatorHint = "tidewater-operator"
+
 // ClientTLS accepts a node of the cluster that has one of these roles and is not revoked.
 func (c *Credentials) ClientTLS(servers []Role, protocols ...string) *tls.Config {
+	if role := c.Self().Role; len(protocols) > 0 && (role == Operator || role == Monitor) {
+		protocols = append(slices.Clip(protocols), OperatorHint)
+	}
 	config := baseTLS(protocols)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() }
 	// A node is known by its certified name and role, not by its address, so

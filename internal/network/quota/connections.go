@@ -3,11 +3,13 @@
 package quota
 
 import (
-	"container/list"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -21,10 +23,11 @@ var ErrFull = errors.New("over the limit")
 
 // Limits bound a node's connections.
 type Limits struct {
-	Handshakes int // in progress, or refused and being told why; past this, the oldest is dropped
+	Handshakes int // in progress, or refused and being told why
 	Users      int // of clients, operators and monitors together
 	PerUser    int // of one such name, which many processes may share
-	Nodes      int // of cores and receivers together
+	Reserve    int // of operators past those two limits, and as many of monitors
+	Nodes      int // of receivers together; cores are too few to need a limit
 	PerNode    int
 }
 
@@ -36,8 +39,12 @@ func ProcessLimits() (Limits, error) {
 	if err != nil {
 		return Limits{}, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	users := min(8192, files/8*3)
-	return Limits{Handshakes: min(2048, files/8), Users: users, PerUser: users / 2, Nodes: min(16384, files/8*3), PerNode: 64}, nil
+	reserve := min(256, files/64)
+	users := min(8192, files/8*3-2*reserve)
+	return Limits{
+		Handshakes: min(2048, files/8), Users: users, PerUser: users / 2, Reserve: reserve,
+		Nodes: min(16384, files/8*3), PerNode: 64,
+	}, nil
 }
 
 // Link is an admitted session.
@@ -45,6 +52,7 @@ type Link struct {
 	*transport.Session
 	Conn *transport.Conn // nil for the API
 
+	pool   pool
 	expiry *time.Timer
 }
 
@@ -57,73 +65,109 @@ func (l Link) Cut(cause error) {
 	}
 }
 
+// pool is the part of a node's connections in which a link has its place.
+type pool int
+
+const (
+	users pool = iota
+	operators
+	monitors
+	receivers
+	cores
+)
+
 // tally is a set of connections that has a limit; an empty name is all holders.
 type tally struct {
+	pool pool
 	name string
-	node bool
 }
 
 func (l Link) tallies() (all, own tally) {
-	return tally{"", l.Peer.Role.IsNode()}, tally{identity.FoldName(l.Peer.Name), l.Peer.Role.IsNode()}
+	return tally{l.pool, ""}, tally{l.pool, identity.FoldName(l.Peer.Name)}
+}
+
+// share is a pool that a link may use, with the limits on all its holders and on one.
+type share struct {
+	pool     pool
+	all, own int
+}
+
+// sharesOf returns where a link may find a place, in the order of trying.
+func (limits Limits) sharesOf(l Link) []share {
+	common := share{users, limits.Users, limits.PerUser}
+	reserve := limits.Reserve
+	if l.Conn != nil { // A crowd that submits with an operator's credentials must leave room for the operator's calls.
+		reserve /= 2
+	}
+	switch l.Peer.Role {
+	case identity.Core:
+		return []share{{cores, math.MaxInt, limits.PerNode}}
+	case identity.Receiver:
+		return []share{{receivers, limits.Nodes, limits.PerNode}}
+	case identity.Operator:
+		return []share{common, {operators, reserve, reserve}}
+	case identity.Monitor:
+		return []share{common, {monitors, reserve, reserve}}
+	default:
+		return []share{common}
+	}
 }
 
 // Connections knows a node's connections, to bound them and to cut them.
 type Connections struct {
 	Limits Limits
 
-	mu       sync.Mutex        // guards the fields below
-	greeting list.List         // of net.Conn in their handshake, oldest first
-	links    map[net.Conn]Link // by their TLS connection
-	counts   map[tally]int
-	closed   bool
+	handshakes handshakes
+
+	mu     sync.Mutex        // guards the fields below
+	links  map[net.Conn]Link // by their TLS connection
+	counts map[tally]int
+	closed bool
 }
 
-// NewConnections returns an empty set.
+// NewConnections returns an empty set. Its handshakes take a quarter of the processors at most, or half of one.
 func NewConnections(l Limits) *Connections {
-	return &Connections{Limits: l, links: map[net.Conn]Link{}, counts: map[tally]int{}}
-}
-
-// Greet notes a handshake until done is called. Dropping the oldest, rather
-// than the newest, keeps strangers who say nothing from locking members out.
-func (c *Connections) Greet(plain net.Conn) (done func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.greeting.Len() >= c.Limits.Handshakes {
-		_ = c.greeting.Remove(c.greeting.Front()).(net.Conn).Close()
-	}
-	e := c.greeting.PushBack(plain)
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.greeting.Remove(e)
-	}
+	c := &Connections{Limits: l, links: map[net.Conn]Link{}, counts: map[tally]int{}}
+	c.handshakes.freeTurns = max(runtime.GOMAXPROCS(0)/2, 1)
+	return c
 }
 
 // Add admits a session, with its Conn if it is framed, unless a limit is reached.
 func (c *Connections) Add(s *transport.Session, conn *transport.Conn) error {
 	l := Link{Session: s, Conn: conn}
-	all, own := l.tallies()
-	allLimit, ownLimit := c.Limits.Users, c.Limits.PerUser
-	if all.node {
-		allLimit, ownLimit = c.Limits.Nodes, c.Limits.PerNode
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case c.closed:
+	if c.closed {
 		return net.ErrClosed
-	case c.counts[own] >= ownLimit:
-		return fmt.Errorf("%w of %d connections with %s", ErrFull, ownLimit, s.Peer)
-	case c.counts[all] >= allLimit:
-		return fmt.Errorf("%w of %d connections to one node", ErrFull, allLimit)
+	}
+	err := c.place(&l)
+	if err != nil {
+		return err
 	}
 	l.expiry = time.AfterFunc(time.Until(s.Peer.CutTime()), func() {
 		Link{Session: s, Conn: conn}.Cut(fmt.Errorf("the certificate that %s showed has expired", s.Peer))
 	})
 	c.links[s.TLS] = l
-	c.counts[all]++
-	c.counts[own]++
 	return nil
+}
+
+// place counts a link in the first of its pools that has room, or names the limit of the first.
+func (c *Connections) place(l *Link) (refusal error) {
+	for _, share := range c.Limits.sharesOf(*l) {
+		l.pool = share.pool
+		all, own := l.tallies()
+		switch {
+		case c.counts[own] >= share.own:
+			refusal = cmp.Or(refusal, fmt.Errorf("%w of %d connections with %s", ErrFull, share.own, l.Peer))
+		case c.counts[all] >= share.all:
+			refusal = cmp.Or(refusal, fmt.Errorf("%w of %d connections to one node", ErrFull, share.all))
+		default:
+			c.counts[all]++
+			c.counts[own]++
+			return nil
+		}
+	}
+	return refusal
 }
 
 // Remove forgets the session of a TLS connection, if it is known.

@@ -50,9 +50,17 @@ type exchange struct {
 
 // NewConn starts framing on a session, and hands the revocations that come on it to learn, which adds them to credentials.
 func NewConn(s *transport.Session, credentials *identity.Credentials, learn func(pem []byte) error) *transport.Conn {
+	conn, _ := NewLearningConn(s, credentials, learn)
+	return conn
+}
+
+// NewLearningConn is NewConn. Between two frames, learning tells whether revocations that were offered have yet to come.
+func NewLearningConn(
+	s *transport.Session, credentials *identity.Credentials, learn func(pem []byte) error,
+) (_ *transport.Conn, learning func() bool) {
 	e := &exchange{credentials: credentials, learn: learn}
 	e.conn = transport.NewConn(s, e.receive)
-	return e.conn
+	return e.conn, func() bool { return e.waiting }
 }
 
 func (e *exchange) receive(notice []byte) error {

@@ -95,9 +95,12 @@ func OnReached(ctx context.Context, reached func()) context.Context {
 
 // Accept runs the server's side of the handshake, and closes plain if it fails.
 func (e *Endpoint) Accept(ctx context.Context, plain net.Conn, protocols []string) (*Session, error) {
+	return e.accept(ctx, plain, e.Credentials.ServerTLS(protocols...))
+}
+
+func (e *Endpoint) accept(ctx context.Context, plain net.Conn, config *tls.Config) (*Session, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	config := e.Credentials.ServerTLS(protocols...)
 	s := &Session{renewAfter: renewAfterBytes, secure: func(c net.Conn) *tls.Conn { return tls.Server(c, config) }}
 	if err := e.handshake(ctx, plain, s); err != nil {
 		return nil, err

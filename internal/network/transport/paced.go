@@ -1,0 +1,32 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+)
+
+// Paced is an accepted connection that decides when its handshake may compute, by holding up Hello and Read.
+type Paced interface {
+	net.Conn
+	// Hello is called with the protocols that the caller offers, before any cryptography.
+	Hello(protocols []string) error
+	// Finished is called when the handshake has ended in any way. It returns the connection to go on with.
+	Finished() net.Conn
+}
+
+// AcceptPaced is Accept at the connection's own pace.
+func (e *Endpoint) AcceptPaced(ctx context.Context, paced Paced, protocols []string) (*Session, error) {
+	config := e.Credentials.ServerTLS(protocols...)
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, paced.Hello(hello.SupportedProtos)
+	}
+	s, err := e.accept(ctx, paced, config)
+	plain := paced.Finished()
+	if err != nil {
+		return nil, err
+	}
+	s.wire.Conn = plain
+	config.GetConfigForClient = nil // The handshakes for new keys wait for nobody.
+	return s, nil
+}
