@@ -62,7 +62,7 @@ func TestDevReopensAndNodesRestart(t *testing.T) {
 	succeeds(t, "", "submit", "--dir", dir, "kept")
 	fails(t, "seems to run in", "", "dev", "--dir", dir)
 	d.stop(t)
-	fails(t, "gave up after 300ms", "", "submit", "--dir", dir, "--timeout", "300ms", "never")
+	fails(t, "command 1: refused: gave up after 300ms without an answer\n", "", "submit", "--dir", dir, "--timeout", "300ms", "never")
 	fails(t, "has 3 cores", "", "dev", "--dir", dir, "--cores", "5")
 
 	// An empty folder is a lost disk, not a new log.

@@ -94,7 +94,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	go func() {
 		<-input.Done()
 		_ = client.Flush(ctx) // it fails only once ctx has ended
-		client.Abandon(cmp.Or(context.Cause(ctx), tidewater.ErrClosed))
+		client.Abandon(cmp.Or(context.Cause(ctx), submit.ErrClosed))
 		close(s.results)
 	}()
 	err = s.print(c.Timeout)

@@ -26,7 +26,7 @@ const (
 	// skew makes the busiest of 10,000 clients send 15% of all commands, and the busiest ten 40%.
 	skew = 1.1
 	// patience bounds the dials, and the wait for the last answers.
-	patience = 2 * time.Minute
+	patience = 5 * time.Minute
 )
 
 type site struct {

@@ -137,7 +137,7 @@ func (c *Chooser) pong(now time.Duration, core int, held bool) {
 		k.distances.Add(now - k.pingAt)
 	}
 	if k.nextPingAt = now; held || k.distances.Len() >= firstPings {
-		k.nextPingAt += c.scatter(lasting)
+		k.nextPingAt += c.scatter(c.pingEvery())
 	}
 }
 

@@ -134,7 +134,7 @@ func (w *world) send(end int) {
 }
 
 func (w *world) steer() {
-	work := route.Work{Waiting: len(w.waiting) > 0}
+	work := route.Work{Waiting: len(w.waiting) > 0, Answered: uint64(w.base)}
 	if work.Waiting {
 		work.Since = w.waiting[0]
 	}

@@ -20,8 +20,10 @@ const (
 	// rateMemory keeps a short burst from earning links.
 	rateMemory = 2 * stream.DeliveryDeadline
 
-	// mostDials at once include a core that runs, if a majority of seven does. More would only lengthen the queues.
-	mostDials = 4
+	// mostUnanswered cores, dialed now or within failureMemory, are more than a cluster can do without.
+	// So the cores are crowded or out of reach, and extra dials would only lengthen their queues.
+	mostUnanswered = 4
+	failureMemory  = 5 * stream.DeliveryDeadline
 	// freeRefusals in a row let a client go on to the next core at once, since only its nearest may be full.
 	freeRefusals = 2
 	// leastGrace is the shortest wait for a link before another core is tried beside it.
@@ -139,6 +141,15 @@ func (c *Chooser) wantedLinks(work Work) int {
 	return min(want, len(c.cores))
 }
 
+// pingEvery is the least time between the routine pings of a link. Most clients of a large cluster send
+// seldom, and their pings would cost the cores more than their commands.
+func (c *Chooser) pingEvery() time.Duration {
+	if c.links.rate.PerSecond(c.now) < 1/lasting.Seconds() {
+		return 4 * lasting
+	}
+	return lasting
+}
+
 // findSound finds the links that serve and answer. Two addresses of one core count once.
 func (c *Chooser) findSound() {
 	l := &c.links
@@ -190,7 +201,6 @@ func (c *Chooser) addLinks(want int, stranded bool) {
 
 // mayDialExtra reports whether every link that is not sound has had its time to become so. Each extra link doubles that.
 func (c *Chooser) mayDialExtra(extra int) bool {
-	unanswered := 0
 	for i := range (c.links.kept &^ c.links.sound).All {
 		k := &c.cores[i]
 		grace := leastGrace << min(extra, maxDoublings)
@@ -200,11 +210,16 @@ func (c *Chooser) mayDialExtra(extra int) bool {
 		if !c.reached(k.hopeAt + grace) {
 			return false
 		}
-		if k.state == Down {
+	}
+	unanswered := 0
+	for i := range c.cores {
+		k := &c.cores[i]
+		failedLately := k.failures > 0 && !c.reached(k.stateAt+failureMemory)
+		if k.state == Down && (c.links.kept.Has(i) || failedLately) {
 			unanswered++
 		}
 	}
-	return unanswered < max(mostDials-c.links.refusals, 1)
+	return unanswered < mostUnanswered
 }
 
 // nextToDial returns the best of the cores that have failed least often, if its time has come.
