@@ -30,8 +30,6 @@ const (
 	dialTimeout = 5 * stream.DeliveryDeadline
 )
 
-var errUnreached = fmt.Errorf("no connection within %v", reachTimeout)
-
 // buffers is shared, so that an idle connection holds no memory.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -104,13 +102,9 @@ func framedOpener(life context.Context, credentials *identity.Credentials, netwo
 	return func(ctx context.Context, address string) (Stream, error) {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		unreached := time.AfterFunc(reachTimeout, cancel)
-		defer unreached.Stop()
 		var reachedAt time.Time
-		dialing = transport.OnReached(dialing, func() {
-			reachedAt = time.Now()
-			unreached.Stop()
-		})
+		dialing = transport.OnReached(dialing, func() { reachedAt = time.Now() })
+		dialing = transport.ReachWithin(dialing, reachTimeout)
 		conn, learning, err := node.DialLearning(dialing, credentials, network, address, node.Submit)
 		if err != nil {
 			inquiry.note(address, "")
@@ -130,15 +124,12 @@ func framedOpener(life context.Context, credentials *identity.Credentials, netwo
 	}
 }
 
-// explainDial says what a failed dial means. reachedAt is when the core's machine answered, if it did.
+// explainDial takes a handshake that was left waiting and then cut for the work of a core that has too many.
+// A proxy that leads nowhere hangs up at once. reachedAt is when the core's machine answered, if it did.
 func explainDial(err error, reachedAt time.Time) error {
 	cut := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
-	switch {
-	case reachedAt.IsZero() && errors.Is(err, context.Canceled):
-		return errUnreached
-	case cut && !reachedAt.IsZero() && time.Since(reachedAt) > stream.DeliveryDeadline/20:
-		// A core that has too many handshakes drops the oldest. A proxy that leads nowhere hangs up at once.
-		return fmt.Errorf("%w, or the core is %w", err, transport.ErrBusy)
+	if cut && !reachedAt.IsZero() && time.Since(reachedAt) > stream.DeliveryDeadline/20 {
+		return fmt.Errorf("%w, as when a core is %w", err, transport.ErrBusy)
 	}
 	return err
 }

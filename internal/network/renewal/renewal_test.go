@@ -364,11 +364,14 @@ func TestEveryCertificateInUseIsWarnedOf(t *testing.T) {
 		}
 		s.await("the depot is called expired", stateIs(health.Expired))
 
-		s.awaitWarning("core-1", "client writer uses a certificate that ends", true)
+		someCoreWarns := func(text string) bool { // A client is known only to the cores that it dials.
+			return slices.ContainsFunc(coreNames, func(name string) bool { return s.warns(name, text) })
+		}
+		s.await("a core warns of the writer", func() bool { return someCoreWarns("client writer uses a certificate that ends") })
 		s.awaitWarning("depot", "client reader uses a certificate that ends", true)
 		admin.Client{Credentials: s.load("scraper"), Network: s.net}.Survey(s.ctx, targets, false)
 		s.renew(admin.RenewOptions{Names: []string{"writer", "reader", "scraper", "lapsed"}}, s.cores...)
-		s.awaitWarning("core-1", "client writer", false)
+		s.await("no core warns of the writer", func() bool { return !someCoreWarns("client writer") })
 		s.awaitWarning("depot", "client reader", false)
 		if s.load("writer").Self().Expired() || !s.warns("core-1", "monitor scraper") {
 			t.Error("a warning must end when its holder takes the renewal, and not before")
