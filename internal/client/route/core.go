@@ -15,6 +15,8 @@ type core struct {
 	name string
 	// probe is how long a plain connection took.
 	probe time.Duration
+	// untried says that the core has not been dialed since that probe.
+	untried bool
 	// failures counts the connections that have failed since the core was last heard. It is not dialed before dialAt.
 	failures int
 	dialAt   time.Duration

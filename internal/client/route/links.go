@@ -69,7 +69,7 @@ func (c *Chooser) Probed(now time.Duration, core int, took time.Duration, reache
 	wait := time.Duration(0)
 	if reached {
 		// The probes of equally near cores get their time, or all clients would take the first in their list.
-		k.probe, wait = took, took/4+negligible
+		k.probe, k.untried, wait = took, true, took/4+negligible
 	}
 	if k.failures == 0 {
 		k.dialAt = now + wait
@@ -245,7 +245,7 @@ func (c *Chooser) nextToDial() int {
 
 func (c *Chooser) dial(core int) {
 	c.links.kept |= 1 << core
-	c.cores[core].hopeAt = c.now
+	c.cores[core].hopeAt, c.cores[core].untried = c.now, false
 }
 
 // shedLinks keeps the core in use and the nearest of the others.
@@ -271,23 +271,46 @@ func (c *Chooser) shedLinks(want int) {
 	l.kept &= keep | l.visited
 }
 
-// visit connects now and then to the core that has gone longest without a link. So a client finds
-// a nearer core, returns to one that was down, and is not for ever at the mercy of the same two.
+// visit connects to a core beside those that the client keeps. So it finds a nearer one,
+// returns to one that was down, and is not for ever at the mercy of the same two.
 func (c *Chooser) visit() {
 	l := &c.links
-	if !c.reached(l.nextVisitAt) {
+	if l.visited != 0 {
 		return
 	}
-	l.nextVisitAt = c.now + c.scatter(forgiveness)
-	next := None
-	for i := range c.cores {
-		if !l.kept.Has(i) && (next == None || c.cores[i].overdueBefore(&c.cores[next])) {
-			next = i
-		}
+	next := c.nearerThanALink()
+	if next == None && c.reached(l.nextVisitAt) {
+		next, l.nextVisitAt = c.longestUnlinked(), c.now+c.scatter(forgiveness)
 	}
 	if next != None {
 		c.dial(next)
 		l.visited, l.visitAt = 1<<next, c.now
 		c.reached(l.visitAt + stream.DeliveryDeadline)
 	}
+}
+
+// nearerThanALink returns a core whose probe came too late for the choice of links, and would have changed it.
+func (c *Chooser) nearerThanALink() int {
+	var farthest time.Duration
+	for i := range c.links.kept.All {
+		farthest = max(farthest, c.cores[i].reach())
+	}
+	var fit Set
+	for i := range c.cores {
+		// A gain of less than leastPatience is not worth a handshake.
+		if k := &c.cores[i]; k.untried && !c.links.kept.Has(i) && !near(farthest, k.probe+leastPatience, 1) {
+			fit |= 1 << i
+		}
+	}
+	return c.nearest(fit, (*core).reach)
+}
+
+func (c *Chooser) longestUnlinked() int {
+	next := None
+	for i := range c.cores {
+		if !c.links.kept.Has(i) && (next == None || c.cores[i].overdueBefore(&c.cores[next])) {
+			next = i
+		}
+	}
+	return next
 }

@@ -334,6 +334,25 @@ func TestAQuietClientReturnsToItsRegion(t *testing.T) {
 	}
 }
 
+func TestAClientThatBeganInAnOutageSoonFindsItsRegion(t *testing.T) {
+	for seed := range uint64(20) {
+		d := newDialer(seed, func(_ int, k *dialedCore) { k.state = route.Down })
+		d.submit()
+		d.run(time.Second)
+		for core := 3; core < 7; core++ {
+			d.setState(core, route.Serving)
+		}
+		d.run(3 * time.Second)
+		for core := range 3 {
+			d.setState(core, route.Serving)
+			d.chooser.Probed(d.events.Now(), core, regions[core], true)
+		}
+		if d.run(8 * time.Second); d.plan.Keep>>3 != 0 || d.plan.Keep.Len() != 2 {
+			t.Errorf("seed %d: it keeps %07b", seed, d.plan.Keep)
+		}
+	}
+}
+
 func TestTwoAddressesOfOneCoreAreNoStandbyForEachOther(t *testing.T) {
 	for seed := range uint64(20) {
 		d := newDialer(seed, func(i int, k *dialedCore) {

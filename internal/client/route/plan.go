@@ -89,7 +89,7 @@ type Plan struct {
 
 // Policy makes a client's choices.
 type Policy interface {
-	// Probed reports, once for each address, how long it took to reach it without a handshake.
+	// Probed reports how long it took to reach a core without a handshake, or that the try failed. Each address has one at least.
 	Probed(now time.Duration, core int, took time.Duration, reached bool)
 	// Connected and Lost report that a connection began, or ended or failed to begin.
 	Connected(now time.Duration, core int)

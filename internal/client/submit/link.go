@@ -6,14 +6,20 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/base/retry"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/route"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// leastRedial is the pause between two connections of a link, whatever the policy says.
-const leastRedial = stream.DeliveryDeadline / 200
+const (
+	// leastRedial is the pause between two connections of a link, whatever the policy says.
+	leastRedial = stream.DeliveryDeadline / 200
+	// The pause after a failed probe doubles from the first to the last.
+	firstProbeAgain = stream.DeliveryDeadline / 4
+	lastProbeAgain  = 15 * stream.DeliveryDeadline
+)
 
 var (
 	errSilent = errors.New("it stopped answering")
@@ -53,20 +59,33 @@ type link struct {
 }
 
 // probe measures the way to a core by a connection without a handshake, which costs the core almost nothing.
+// It tries until it has succeeded once.
 func (c *Client) probe(ctx context.Context, place int, address string, network transport.Network) {
+	backoff := retry.NewJittered(firstProbeAgain, lastProbeAgain)
+	for {
+		took, reached := timeDial(ctx, address, network)
+		c.mu.Lock()
+		now := time.Since(c.started)
+		c.policy.Probed(now, place, took, reached)
+		c.steer(now)
+		c.mu.Unlock()
+		if reached || backoff.Wait(ctx) != nil {
+			return
+		}
+	}
+}
+
+func timeDial(ctx context.Context, address string, network transport.Network) (took time.Duration, reached bool) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	began := time.Now()
 	conn, err := network.Dial(ctx, address)
-	took := time.Since(began)
-	if err == nil {
-		_ = conn.Close() // nothing was sent
+	if err != nil {
+		return 0, false
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := time.Since(c.started)
-	c.policy.Probed(now, place, took, err == nil)
-	c.steer(now)
+	took = time.Since(began)
+	_ = conn.Close() // nothing was sent
+	return took, true
 }
 
 // connect connects a link whenever it is kept, until ctx ends.
