@@ -19,7 +19,8 @@ import (
 const (
 	// leastRest is the shortest pause that a timer can keep.
 	leastRest = time.Millisecond
-	// mostRest keeps a stall of the process from passing for work.
+	// mostRest keeps a stall of the process from passing for work. It also bounds the rest that
+	// a quiet time gives in advance, which lets a few handshakes through without a pause.
 	mostRest = 10 * time.Millisecond
 )
 
@@ -49,6 +50,8 @@ type handshakes struct {
 	// freeTurns is how many more may compute now, and worked is the time that no rest has made up for.
 	freeTurns int
 	worked    time.Duration
+	// lastTurnAt is when a turn last began or became free.
+	lastTurnAt time.Time
 }
 
 // lane holds the handshakes of one kind.
@@ -114,6 +117,8 @@ func (all *handshakes) grant() {
 			continue
 		}
 		empty = 0
+		quiet := min(time.Since(all.lastTurnAt), 2*mostRest)
+		all.worked, all.lastTurnAt = max(all.worked-quiet, -mostRest), time.Now()
 		all.freeTurns--
 		h.hasTurn = true
 		h.woken.Raise()
@@ -134,10 +139,15 @@ func (l *lane) next() (h *Handshake) {
 }
 
 func (all *handshakes) freeTurn() {
+	all.freeTurns++
+	all.lastTurnAt = time.Now()
+	all.grant()
+}
+
+func (all *handshakes) endRest() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.freeTurns++
-	all.grant()
+	all.freeTurn()
 }
 
 // Hello waits for the first turn, once the caller has named its protocols.
@@ -236,11 +246,10 @@ func (h *Handshake) endTurn() {
 	h.hasTurn = false
 	all.worked += time.Since(h.turnAt)
 	if all.worked < leastRest {
-		all.freeTurns++
-		all.grant()
+		all.freeTurn()
 		return
 	}
-	time.AfterFunc(min(all.worked, mostRest), all.freeTurn)
+	time.AfterFunc(min(all.worked, mostRest), all.endRest)
 	all.worked = 0
 }
 

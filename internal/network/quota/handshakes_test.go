@@ -59,7 +59,7 @@ func TestHandshakesLeaveHalfOfTheTime(t *testing.T) {
 			d.call(KindGoClient)
 		}
 		d.all.Wait()
-		if took := time.Since(began); len(d.served) != 100 || took != 199*step {
+		if took := time.Since(began); len(d.served) != 100 || took != 199*step-mostRest {
 			t.Errorf("%d handshakes took %v", len(d.served), took)
 		}
 	})
