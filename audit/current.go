@@ -150,7 +150,7 @@ func (w *workload) awaitInJSON(core string, timeout time.Duration, op *history.A
 		Expected   int
 		Stragglers []struct{ Receiver string }
 	}
-	request := map[string]any{"index": op.Index, "name": dispatch, "timeoutMs": timeout.Milliseconds()}
+	request := map[string]any{"index": op.Index, "name": dispatch, "declared": true, "timeoutMs": timeout.Milliseconds()}
 	code := w.api.call(w.offering, timeout+time.Second, core, "AwaitService/Await", request, &answer)
 	op.Yes, op.Expected = answer.Applied, answer.Expected
 	for _, s := range answer.Stragglers {
@@ -160,7 +160,7 @@ func (w *workload) awaitInJSON(core string, timeout time.Duration, op *history.A
 }
 
 func (w *workload) awaitInGo(client *tidewater.Client, timeout time.Duration, op *history.Await) (answered bool) {
-	depots, err := client.Await(w.offering, tidewater.Arrival{Index: op.Index, Name: dispatch, Timeout: timeout})
+	depots, err := client.Await(w.offering, tidewater.Arrival{Index: op.Index, Name: dispatch, Declared: true, Timeout: timeout})
 	op.Yes, op.Expected = err == nil, depots
 	late, isLate := errors.AsType[*tidewater.StragglersError](err)
 	if !isLate {
