@@ -161,9 +161,9 @@ func (m *Machine) mute(p *Peer) bool {
 }
 
 // NoteSendWait reports that something on a connection has waited so long for this node's processor before it was written.
-// On a hub that is no evidence about the line. The driver says so before it passes on an Ack.
+// That is no evidence about the line. The driver says so before it passes on an Ack.
 func (m *Machine) NoteSendWait(conn Conn, wait time.Duration) {
-	if p := m.conns[conn]; p != nil && m.HasGuests {
+	if p := m.conns[conn]; p != nil {
 		for i := range p.timed {
 			p.timed[i].ownWait = max(p.timed[i].ownWait, wait)
 		}

@@ -6,10 +6,6 @@ import (
 )
 
 const (
-	// TimeHostEvery is how often a receiver's driver should call NoteHostDelay.
-	TimeHostEvery = 250 * time.Millisecond
-	// hostSamples is enough to tell a host that is short of processor time from one stall.
-	hostSamples = 5
 	// A relay's host counts once more for each loadPerCount of its load, and mostCounts times at most.
 	loadPerCount, mostCounts = 200, 9
 	// HubShare is the share or load, in hundredths of a lane, above which a receiver is a hub.
@@ -18,7 +14,7 @@ const (
 	mostSpacing = 20 * time.Millisecond
 )
 
-// Fleet is what a node's neighbors, sources apart, say of themselves. It is zero without any.
+// Fleet is what a node's neighbors, sources apart, say of themselves, which is zero without any, and OwnDelay.
 type Fleet struct {
 	// Uplink is what the median piece leaves on, in bytes a second, since each relays as much as it can carry.
 	Uplink int
@@ -27,6 +23,8 @@ type Fleet struct {
 	HostDelay time.Duration
 	// Spacing is the longest that one of them, or the node itself, needs between blocks to pass each to all its children.
 	Spacing time.Duration
+	// OwnDelay is the node's own wait for a processor.
+	OwnDelay time.Duration
 }
 
 // Fleet returns the node's sample of the receivers.
@@ -43,11 +41,14 @@ func (m *Machine) Fleet() Fleet {
 		}
 	}
 	if len(uplinks) == 0 {
-		return Fleet{}
+		return Fleet{OwnDelay: m.hostDelay()}
 	}
 	slices.Sort(uplinks)
 	slices.Sort(delays)
-	return Fleet{Uplink: weightedMedian(uplinks), HostDelay: delays[len(delays)*3/4], Spacing: min(spacing, mostSpacing)}
+	return Fleet{
+		Uplink: weightedMedian(uplinks), HostDelay: delays[len(delays)*3/4], Spacing: min(spacing, mostSpacing),
+		OwnDelay: m.hostDelay(),
+	}
 }
 
 // IsHub reports a sender that ought to feed many guests.
@@ -74,27 +75,4 @@ func weightedMedian(sorted []int) int {
 		rest -= 2 * sorted[0]
 	}
 	return sorted[0]
-}
-
-// NoteHostDelay reports how long after its time a timer of the driver's got a processor.
-// Sources hear at once of a wait that has doubled, since only their longer blocks can shorten it.
-func (m *Machine) NoteHostDelay(delay time.Duration) {
-	copy(m.hostDelays[:], m.hostDelays[1:])
-	m.hostDelays[hostSamples-1] = delay
-	usual := m.hostDelay()
-	if usual <= shortHost/2 || float64(usual) <= 2*m.toldHostDelay.now(m.Now) {
-		return
-	}
-	m.toldHostDelay.raise(m.Now, float64(usual))
-	for _, p := range m.Peers {
-		if p.Source {
-			m.tell(p)
-		}
-	}
-}
-
-func (m *Machine) hostDelay() time.Duration {
-	delays := m.hostDelays
-	slices.Sort(delays[:])
-	return delays[hostSamples/2]
 }

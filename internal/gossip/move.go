@@ -114,9 +114,13 @@ func (m *Machine) leaveParent(l *lane) {
 	m.decide("left the parent "+p.title(), why)
 }
 
-// staysCalm reports that a track has moved so often in vain that it must wait. Each move
-// costs a copy of all that is under way. Those that surely relieve a line may go ahead.
+// staysCalm reports that a track has moved so often in vain that it must wait, or would move for a price
+// alone while all hosts are short of time. Each move costs a copy of all that is under way.
+// Those that surely relieve a line may go ahead.
 func (m *Machine) staysCalm(l *lane, present, best candidate) bool {
+	if best.grade == present.grade && present.grade < strained && m.isLate(l) && m.allAreShort() {
+		return true
+	}
 	if present.grade == gone || m.Now >= l.track.calmUntil {
 		return false
 	}

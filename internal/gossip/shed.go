@@ -22,7 +22,7 @@ func (m *Machine) shedLanes(child *Peer) (lanes uint32) {
 }
 
 // shed sends away the children that the uplink cannot carry, those on whom least depends first. A node
-// whose own line or host cannot keep up sheds them all.
+// whose own line or host cannot keep up sheds them all, unless the hosts around it are as short of time.
 func (m *Machine) shed() {
 	limit := limitOf(m.tuning.Most, m.tuning.Share)
 	var slow [Lanes]bool
@@ -32,7 +32,7 @@ func (m *Machine) shed() {
 		}
 		slow[l.number] = true
 		m.handOver(l)
-		if m.overwhelmed(l.track) && m.sharesChoke(l) && !m.isBehind(l.cursor) { // it will only get worse
+		if m.overwhelmed(l.track) && m.sharesChoke(l) && !m.isBehind(l.cursor) && !m.allAreShort() { // it will only get worse
 			limit = 0
 		}
 	}

@@ -23,8 +23,6 @@ const (
 	weakAfter = time.Minute
 	// meanSpoolRate bounds the bytes a second that a fleet's nodes write, on average.
 	meanSpoolRate = 1.5e6
-	// A host whose timers wait for longer than shortHost has no time to spare for a spool.
-	shortHost = 5 * time.Millisecond
 	// A node writes overdraftBytes more than it can afford, so that a burst or a busy moment leaves no gap.
 	overdraftBytes = 24 << 20
 )

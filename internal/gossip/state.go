@@ -34,7 +34,7 @@ func (m *Machine) stateOf(l *lane, q Quote, slowness time.Duration) laneState {
 	switch {
 	case q.Closing || m.deserted(l):
 		return deserted
-	case slowness > 0:
+	case slowness > 0 || m.overfills(l, p):
 		return slowed
 	case mayStay && !p.Status.overloaded() && m.atOwnLimit(l):
 		return unbeatable

@@ -91,6 +91,7 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	case paxos.Pause:
 		// What a core does while it starts, catches up or works off a takeover's backlog says nothing of how it leads.
 		l, p := &t.links[s.Peer], &v.Peers[s.Peer]
+		l.pauses.add(v.Now, s.Time-restOf(v, p)-2*l.beat)
 		draining := v.BallotAt < v.Now-s.Time && v.Now < v.BallotAt+outage
 		if p.Recovered && !p.Opinion.Late && !l.justBack(v.Now) && !draining {
 			l.stalls.add(v.Now, l.stall(s.Time-restOf(v, p))-paceOf(&p.Status, l.beat))
@@ -123,6 +124,7 @@ type Override func(tuned time.Duration) time.Duration
 func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	var plan paxos.Plan
 	plan.Opinion.Fit = v.Me().Opinion.Fit
+	hostWait := t.excuseHosts(v)
 	t.judgeLinks(v, override, &plan.Opinion)
 	for c := range v.Others().All() {
 		if t.catchUp.cutOff {
@@ -147,7 +149,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	queue, _ := t.queueFrom(v, leader)
 	t.lastDetail = detail{
 		leader: leader, majorityTrip: majorityTrip, patience: override(t.Patience(leader)), sharing: ways.sharing.Has(v.Self),
-		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
+		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now), stalled: commitStalls * hostWait,
 	}
 	t.lastDetail.successorPatience = override(t.successorPatience(leader)) + excusedBySuccessor(v, &v.Peers[leader])
 	plan.Expires = v.Peers[leader].HeardAt + t.lastDetail.successorPatience
@@ -214,7 +216,7 @@ func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
 	thin := d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority()
 	// A link can be so full that it silences the cores behind it, and their prices with them. That is no sign of room.
 	thin = thin || t.throttle.openBytes > 0 && !v.Quorum(w.voters)
-	t.throttle.plan(thin, plan.Opinion.Late, unqueued, d.bytesPerSecond)
+	t.throttle.plan(thin, plan.Opinion.Late, unqueued, d.stalled, d.bytesPerSecond)
 }
 
 // least returns the core of a set that is not empty with the lowest cost.
@@ -237,6 +239,7 @@ type detail struct {
 	successorPatience time.Duration
 	queue             time.Duration // on the link from the leader
 	trailWait         time.Duration
+	stalled           time.Duration // what a commit may wait for processors
 	bytesPerSecond    float64
 	// sharing says that a long link into this site has a price.
 	sharing bool

@@ -102,7 +102,8 @@ func (t *Tuner) pace(v *paxos.View, plan *paxos.Plan, w *ways) {
 		t.followRounds(v, plan)
 	}
 
-	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*max(openFor, 2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
+	open := max(openFor, 2*t.lastDetail.majorityTrip) + t.lastDetail.stalled
+	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*open.Seconds()), minOpenBytes)
 	if t.throttle.openBytes > 0 {
 		plan.OpenBytes = min(plan.OpenBytes, int(t.throttle.openBytes))
 	}

@@ -52,6 +52,8 @@ type inlet struct {
 	stood     estimate.Rate
 	arrivedAt time.Duration
 	drops     drops
+	// hostWait is how much of a queue may be a wait for a processor, at either end.
+	hostWait time.Duration
 }
 
 // arrived returns the queue that a payload met, and whether that is the link's. A router
@@ -128,6 +130,7 @@ func (l *inlet) raise(now, price time.Duration, earned float64) {
 // the promise is an outage or a jump of a clock.
 func (l *inlet) recent(now time.Duration) (standing, longest time.Duration) {
 	standing, longest = l.queue.Recent(now)
+	standing = max(standing-l.hostWait, 0)
 	return min(standing, stream.DeliveryDeadline/2), min(longest, stream.DeliveryDeadline/2)
 }
 

@@ -54,6 +54,7 @@ type link struct {
 	// backAt is the end of the last outage, or else when the core was first heard.
 	backAt     time.Duration
 	stalls     stalls
+	pauses     pauses
 	gone, deaf silence
 	// majorityTrip and beat are that core's, as of its status at notedAt.
 	majorityTrip, beat, notedAt time.Duration

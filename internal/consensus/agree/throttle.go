@@ -21,7 +21,9 @@ type throttle struct {
 	// openBytes is what the core may keep open, or 0 while links have room.
 	openBytes float64
 	// target is the longest commit time to put up with.
-	target   time.Duration
+	target time.Duration
+	// stalled is how much of a commit time may be a wait for processors.
+	stalled  time.Duration
 	quickest estimate.Least
 	// wasCut says that the window has made a line overflow.
 	wasCut bool
@@ -34,7 +36,7 @@ func (h *throttle) committed(now, took time.Duration, bytes int) {
 		return
 	}
 	gain := max(1-float64(took)/float64(h.target), -0.5)
-	if queue := took - h.quickest.Add(now, took, stream.DeliveryDeadline); gain > 0 && (queue > 2*leastPrice || h.wasCut) {
+	if queue := took - h.quickest.Add(now, took, stream.DeliveryDeadline); gain > 0 && (queue > 2*leastPrice+h.stalled || h.wasCut) {
 		gain /= slowGrowth
 	}
 	h.openBytes += gain * float64(bytes)
@@ -46,12 +48,12 @@ func (h *throttle) cut() { h.openBytes, h.wasCut = h.openBytes/2, true }
 // plan takes the time of a commit without queues. The target adds standsFor. A window
 // that is not used stops at half the promise of the core's own rate. A late core starts
 // over, since its clients have a backlog to send.
-func (h *throttle) plan(thin, late bool, unqueued time.Duration, bytesPerSecond float64) {
+func (h *throttle) plan(thin, late bool, unqueued, stalled time.Duration, bytesPerSecond float64) {
 	if !thin {
 		*h = throttle{}
 		return
 	}
-	h.target = unqueued + standsFor
+	h.target, h.stalled = unqueued+stalled+standsFor, stalled
 	most := max(bytesPerSecond*max(stream.DeliveryDeadline/2, 2*h.target).Seconds(), idleBytes)
 	switch {
 	case late:

@@ -72,7 +72,7 @@ type View struct {
 	Fleet   Fleet
 }
 
-// Fleet is what the receivers that are a core's neighbors say of themselves. It is zero without any.
+// Fleet is what the receivers that are a core's neighbors say of themselves, which is zero without any, and OwnDelay.
 type Fleet struct {
 	// Uplink is a typical one's, in bytes a second.
 	Uplink int
@@ -80,6 +80,8 @@ type Fleet struct {
 	HostDelay time.Duration
 	// Spacing is the time between blocks that those with the most children need.
 	Spacing time.Duration
+	// OwnDelay is how long the core itself waits for a processor.
+	OwnDelay time.Duration
 }
 
 // Peer is what is known of one core.

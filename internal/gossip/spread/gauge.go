@@ -34,11 +34,11 @@ type span struct {
 	stillFull bool
 }
 
-func (g gauge) add(now time.Duration, to *gossip.Peer, d gossip.Delivery, noise time.Duration) {
-	elsewhere := noise + 2*d.Shared + processorWaits(to, d)
+func (g gauge) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery, noise time.Duration) {
+	elsewhere := noise + 2*d.Shared + processorWaits(v, to, d)
 	laggard := d.Waited >= stream.DeliveryDeadline/2 // its window keeps up a queue wherever the way is narrowest
 	full := d.Queue-elsewhere > fullQueue && !laggard
-	next := span{endedAt: now, arrivedAt: d.ArrivedAt, bytes: d.Ahead.Bytes(), stillFull: true}
+	next := span{endedAt: v.Now, arrivedAt: d.ArrivedAt, bytes: d.Ahead.Bytes(), stillFull: true}
 	last := g[to.Name]
 	if last == nil {
 		g[to.Name] = new(next)

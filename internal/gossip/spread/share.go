@@ -40,7 +40,10 @@ func (p *Policy) tuneShare(v *gossip.View, t *gossip.Tuning) {
 	if v.Load == 0 { // there is no child to keep meanwhile
 		p.lately = capacity
 	}
-	share, most := spareShare*gossip.Lanes*p.lately/meanUplink(v, p.lately), min(relayFill*capacity/laneRate, processorLanes(v, laneRate))
+	unsteady := 1 - steadiness(v, v.HostDelay)
+	p.unsteady = unsteady + (p.unsteady-unsteady)*fade
+	own := p.lately * (1 - p.unsteady)
+	share, most := spareShare*gossip.Lanes*own/meanUplink(v, own), min(relayFill*capacity/laneRate, processorLanes(v, laneRate))
 	if !v.Source {
 		share = max(min(share, mostShare(v)), shareOfGuests(v, p.lately))
 	} else {
@@ -72,13 +75,13 @@ func (p *Policy) tuneOverload(v *gossip.View, most, carried, fade float64) float
 	return p.overload
 }
 
-// meanUplink returns that of the receivers around a node. In a small zone, some of the others count too.
+// meanUplink returns that of the receivers around a node, each by its steadiness. In a small zone, some of the others count too.
 func meanUplink(v *gossip.View, own float64) float64 {
 	sum, count := own, 1.0
 	for _, far := range [...]bool{false, true} {
 		for _, p := range v.Peers {
 			if !p.Source && p.Far == far && p.Status.Capacity > firstGuess && (!far || count < gossip.Lanes) {
-				sum, count = sum+float64(p.Status.Capacity), count+1
+				sum, count = sum+float64(p.Status.Capacity)*steadiness(v, p.Status.HostDelay), count+1
 			}
 		}
 	}

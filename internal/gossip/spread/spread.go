@@ -8,6 +8,7 @@
 //	uplink.go    how fast the node can send
 //	trains.go    when to time that
 //	gauge.go     the same, read off a line that is full
+//	host.go      what a wait for a processor changes in all that
 //	talk.go      how much it says besides the stream
 //	share.go     how many children the node ought to have
 //	hub.go       the same where few can be dialed
@@ -31,6 +32,8 @@ type Policy struct {
 	// lately is the uplink's capacity, which it follows down over shareMemory, as of latelyAt.
 	lately   float64
 	latelyAt time.Duration
+	// unsteady is the part of its uplink that does not count for its share, since its host stalls.
+	unsteady float64
 	// shortfall is the part of its spare uplink that a source has lately failed to give its laggards.
 	shortfall float64
 	// overload is the part of the rest that it has failed to give the live stream.
@@ -115,6 +118,7 @@ func (p *Policy) Readings(v *gossip.View) []estimate.Reading {
 	return []estimate.Reading{
 		{Name: "gossip_share_lanes", Value: p.share, Basis: "uplink_bytes_per_second", BasisValue: p.uplink.capacity},
 		{Name: "gossip_pull_wait_seconds", Value: p.pull.wait.Seconds(), Basis: "needless_pulls", BasisValue: float64(p.pull.wasted)},
+		{Name: "gossip_stall_seconds", Value: gossip.Stall(v.HostDelay).Seconds(), Basis: "processor_wait_seconds", BasisValue: v.HostDelay.Seconds()},
 		{Name: "gossip_patience_seconds", Value: p.patience.at(v.Now).Seconds(), Basis: "false_alarms", BasisValue: float64(p.patience.misjudged)},
 	}
 }

@@ -28,8 +28,6 @@ const (
 	keptTimings, mostGrowth = 4, 8
 	// A piece's timing counts for pieceMemory. A train within appealFor of a cut may overturn it.
 	pieceMemory, appealFor = time.Second, 2 * time.Second
-	// A piece and its Ack wait for the neighbor's processor up to ackWaits times.
-	ackWaits = 4
 	// An uplink keeps up while it carries keptUp of the lanes that it feeds.
 	keptUp = 0.9
 	// What it carries is a mean over carriedMemory. When paths grow longer, that dips for about as long.
@@ -61,6 +59,7 @@ type uplink struct {
 	noise  time.Duration
 	trains timetable
 	gauge  gauge
+	onset  onset
 }
 
 func newUplink() uplink {
@@ -78,9 +77,9 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	case !d.Subscribed:
 		u.addTrain(v, to, d)
 	case !to.Far:
-		u.gauge.add(v.Now, to, d, u.noise)
+		u.gauge.add(v, to, d, u.noise)
 		most := u.most(v, to, d)
-		jam := d.Took - 2*d.Shared - processorWaits(to, d)
+		jam := d.Took - 2*d.Shared - processorWaits(v, to, d)
 		if jam > slack && !math.IsInf(most, 1) {
 			// The line has been busy all that time, so what went before says nothing of it.
 			most = min(most, tolerance*float64(d.CarriedBytes)/jam.Seconds())
@@ -90,15 +89,9 @@ func (u *uplink) add(v *gossip.View, to *gossip.Peer, d gossip.Delivery) {
 	}
 }
 
-// processorWaits returns how much of a delivery's time may have gone by at its two ends. That is no evidence about
-// the line. A sender that has waited for its turn may also have lost the processor while it wrote.
-func processorWaits(to *gossip.Peer, d gossip.Delivery) time.Duration {
-	return 2*d.OwnWait + ackWaits*to.Status.HostDelay
-}
-
 // most returns the highest capacity that a delivery allows, if all that may have been spent elsewhere was.
 func (u *uplink) most(v *gossip.View, to *gossip.Peer, d gossip.Delivery) float64 {
-	elsewhere := 2*u.noise + d.Shared + processorWaits(to, d)
+	elsewhere := 2*u.noise + d.Shared + processorWaits(v, to, d)
 	if d.Waited >= stream.DeliveryDeadline/2 { // a laggard's window keeps up such a queue wherever the way is narrowest
 		elsewhere += streamQueue
 	}
@@ -160,6 +153,7 @@ func (u *uplink) tune(v *gossip.View) {
 	if keepsUp && childrenMeetNoQueue(v) && v.Now-u.heldAt > pieceMemory {
 		u.capacity = max(u.capacity, tolerance*min(carried, load))
 	}
+	u.undoCuts(v)
 }
 
 // heedPieces cuts the capacity to what three children in four allow. One alone may be slow by itself, and only

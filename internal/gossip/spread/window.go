@@ -64,6 +64,7 @@ func (p *Policy) Push(v *gossip.View, to *gossip.Peer, need gossip.Need) bool {
 	}
 	// Pieces wait for processors at both ends, and so do their Acks. A smaller window would only add Acks.
 	waits := max(4*p.hostNoise(), min(4*to.Status.HostDelay, fresh))
+	waits = max(waits, min(stallsOn(v, to), 3*fresh))
 	window = max(window, int(waits.Seconds()*v.StreamRate*float64(lanes)/gossip.Lanes))
 	return to.FlightBytes(need) < window || to.UnackedPieces < lanes
 }
@@ -77,11 +78,12 @@ func (p *Policy) leastWindow(v *gossip.View, to *gossip.Peer) int {
 
 // mostBacklog bounds what all links together hand to the uplink. Their windows cannot, since each has a floor.
 // A source's capacity is often far too low, as it times its line against narrower ones, and so is a first guess.
+// A host that stalls hands over what the line carries meanwhile.
 func (p *Policy) mostBacklog(v *gossip.View) time.Duration {
 	if v.Source || len(p.uplink.timings) < 2 {
 		return math.MaxInt64
 	}
-	return streamQueue * 3 / 2
+	return streamQueue*3/2 + min(gossip.Stall(v.HostDelay), fresh)
 }
 
 // hostNoise returns what small messages wait even on idle links. No smaller window would shorten that.

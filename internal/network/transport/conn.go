@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -63,6 +64,8 @@ type Conn struct {
 
 	wake wake.Signal // tells the writer that there is work
 	done chan struct{}
+	// unsentDoublings is how often the socket's limit is UsualUnsentBytes doubled.
+	unsentDoublings atomic.Int32
 
 	writing sync.Mutex // guards out, and is held while frames go to it
 	out     *tls.Conn

@@ -123,6 +123,11 @@ func (s *socket) Outflow() Outflow {
 	return Outflow{Acknowledged: info.Bytes_acked, Unsent: uint64(info.Notsent_bytes)}
 }
 
+// SetUnsentLimit implements the optional method of a Network's connections.
+func (s *socket) SetUnsentLimit(bytes int) {
+	_ = s.raw.Control(func(fd uintptr) { limitUnsent(fd, bytes) }) // it fails only once the socket is closed
+}
+
 // Probe implements probed. The listener's limit on silence still decides when the connection ends.
 func (s *socket) Probe() {
 	// It fails only once the socket is closed.

@@ -7,15 +7,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// kernelUnsentBytes bounds what a socket holds beyond the data in flight. It
-// covers one block at peak, so a write to a healthy peer returns at once.
-const kernelUnsentBytes = 256 << 10
-
 // tuneSocket is best effort: a socket without these options is slower, not
 // wrong, and BBR reports what is missing.
 func tuneSocket(fd uintptr) {
 	_ = askForBBR(int(fd))
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
+	limitUnsent(fd, UsualUnsentBytes)
+}
+
+func limitUnsent(fd uintptr, bytes int) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
 }
 
 // giveUpAfter bounds how long written data may stay unsent or unacknowledged.

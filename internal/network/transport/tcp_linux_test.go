@@ -23,7 +23,7 @@ func TestBothEndsGetTheSocketOptions(t *testing.T) {
 			if (control == "bbr") != BBR() {
 				t.Errorf("the congestion control is %q, and BBR reports %v", control, BBR())
 			}
-			if unsent, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); unsent != kernelUnsentBytes {
+			if unsent, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); unsent != UsualUnsentBytes {
 				t.Errorf("the socket holds up to %d unsent bytes", unsent)
 			}
 			if millis, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); millis != wantMillis {

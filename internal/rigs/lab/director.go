@@ -242,7 +242,7 @@ func (d *director) inform(ctx context.Context, nodes ...*node) {
 
 func (d *director) fateOf(id scenario.ID) fate {
 	f := fate{killed: d.world.Killed(id), absent: d.world.Absent(id), paused: d.world.Paused(id), snapshot: d.warm && needsSnapshots(d.Scenario)}
-	f.throttle = d.world.Throttle(id)
+	f.throttle, f.processors = d.world.Throttle(id), d.world.Processors(id)
 	f.order = worker.Order{Fsync: d.world.Fsync(id), Measuring: d.warm && !d.ended}
 	f.order.PerS, f.order.Slow = d.world.ReadRate(id)
 	if e := d.world.Tune(id); e != nil {

@@ -22,6 +22,7 @@ func narrate(members []scenario.Member, e *scenario.Event, c scenario.Change) st
 		scenario.SetLink:    {"change the link", "restore the link"},
 		scenario.SetLine:    {"change the line of", "restore the line of"},
 		scenario.Throttle:   {"throttle", "stop throttling"},
+		scenario.SlowHost:   {"withhold processors from", "give the processors back to"},
 		scenario.SlowDisk:   {"slow the disk of", "restore the disk of"},
 		scenario.SlowReader: {"slow the application of", "restore the application of"},
 		scenario.Join:       {"start", "stop"},

@@ -24,7 +24,9 @@ type fate struct {
 	killed         *scenario.Event
 	absent, paused bool
 	throttle       scenario.Cycle
-	order          worker.Order
+	// processors is how many it is confined to, or 0.
+	processors int
+	order      worker.Order
 	// snapshot is set from the end of the warm-up, if old disks will be needed.
 	snapshot bool
 }
@@ -104,7 +106,7 @@ func (n *node) followThrottle() <-chan time.Time {
 // meet does what lies between the present fate and the next. The end of a pause is
 // left to followThrottle.
 func (n *node) meet(next fate) (err error) {
-	last := n.fate
+	last, lastProcess := n.fate, n.process
 	if next.snapshot && !last.snapshot {
 		err = n.spec.Disk.Snapshot()
 	}
@@ -131,6 +133,13 @@ func (n *node) meet(next fate) (err error) {
 	}
 	if n.process != nil && next.killed == nil && !reflect.DeepEqual(last.order, next.order) {
 		send(n.process, next.order)
+	}
+	confinedTo := last.processors
+	if n.process != lastProcess {
+		confinedTo = 0
+	}
+	if n.process != nil && next.processors != confinedTo {
+		err = errors.Join(err, confine(n.process.PID(), next.processors))
 	}
 	n.fate = next
 	return err

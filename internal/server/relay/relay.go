@@ -158,9 +158,8 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	r.unlock()
 	if r.source != nil {
 		r.tasks.Go(r.source.run)
-	} else {
-		r.tasks.Go(r.timeHost)
 	}
+	r.tasks.Go(r.timeHost)
 	r.tasks.Go(r.watchStalls)
 	config.Node.OnRevocation(r.forgetLapsed)
 	if r.source == nil {

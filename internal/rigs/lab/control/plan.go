@@ -31,7 +31,7 @@ func Sequencer(s *scenario.Scenario) scenario.ID { return scenario.ID(s.Regions.
 // Applies reports whether an event takes place in a control run. Those that only
 // change capacities and delays do.
 func Applies(action scenario.Action) bool {
-	return action == scenario.SetLink || action == scenario.SetLine || action == scenario.Throttle
+	return action == scenario.SetLink || action == scenario.SetLine || action == scenario.Throttle || action == scenario.SlowHost
 }
 
 // NewPlan lays the trees for the lines that a scenario starts with. One copy enters

@@ -17,6 +17,7 @@ const (
 	SetLink    Action = "link"
 	SetLine    Action = "node"
 	Throttle   Action = "throttle"
+	SlowHost   Action = "slow_host"
 	SlowDisk   Action = "slow_disk"
 	SlowReader Action = "slow_reader"
 	Join       Action = "join"
@@ -31,6 +32,7 @@ var actionKeys = map[Action][]string{
 	SetLink:    {"between", "rtt", "jitter", "loss_percent", "mbit", "probe_rtt", "cubic"},
 	SetLine:    {"who", "up_mbit", "down_mbit", "delay", "dialable"},
 	Throttle:   {"who", "stopped", "of"},
+	SlowHost:   {"who", "processors"},
 	SlowDisk:   {"who", "fsync"},
 	SlowReader: {"who", "per_s"},
 	Join:       {"region", "count"},
@@ -75,6 +77,7 @@ type Event struct {
 	OneWay      bool              `yaml:"one_way"`
 	Stopped     time.Duration     `yaml:"stopped"`
 	Of          time.Duration     `yaml:"of"`
+	Processors  int               `yaml:"processors"`
 	Fsync       time.Duration     `yaml:"fsync"`
 	PerS        float64           `yaml:"per_s"`
 	Region      string            `yaml:"region"`

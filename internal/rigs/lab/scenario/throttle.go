@@ -34,3 +34,12 @@ func (c Cycle) NextStop(t time.Duration) time.Duration { return c.Of - (t+c.Phas
 
 // RunningShare returns the part of the time for which the node runs.
 func (c Cycle) RunningShare() float64 { return 1 - float64(c.Stopped)/float64(max(c.Of, 1)) }
+
+// Processors returns how many processors id is confined to, or 0. All nodes with the same number have the same ones.
+func (w *World) Processors(id ID) int {
+	e := w.latest(SlowHost, id)
+	if e == nil {
+		return 0
+	}
+	return e.Processors
+}

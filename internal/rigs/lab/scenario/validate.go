@@ -169,6 +169,8 @@ func (s *Scenario) validateEvent(e *Event) error {
 		return s.validateSelector("from", e.From)
 	case e.Do == Throttle && e.Stopped >= e.Of:
 		return errors.New("of must be longer than stopped")
+	case e.Do == SlowHost && e.Processors < 1:
+		return errors.New("processors must be 1 or more")
 	case e.Do == SetLink:
 		return s.validateLink(e.Link)
 	case e.Do == Join:

@@ -17,9 +17,8 @@ import (
 const (
 	// windowBytes is the most that a connection has unacknowledged.
 	windowBytes = 3_000_000
-	// unsentBytes is what a socket takes beyond that which it can send, as
-	// transport.TCP sets it.
-	unsentBytes = 256 << 10
+	// unsentBytes is what a socket takes beyond that which it can send, until SetUnsentLimit.
+	unsentBytes = transport.UsualUnsentBytes
 	// leadTime is how early a blocked writer is woken, so that a coarse timer
 	// never leaves a fast line idle.
 	leadTime = 3 * time.Millisecond
@@ -50,6 +49,8 @@ type writer struct {
 
 	background waiter      // retransmit sleeps here
 	resets     atomic.Bool // what is held ends with the connection
+	// moreUnsent is what the socket takes beyond unsentBytes.
+	moreUnsent atomic.Int64
 
 	// Whoever sends owns the rest: Write, or retransmit while stalled.
 	unsent, unacked  backlog
@@ -58,6 +59,9 @@ type writer struct {
 	window           cubic.Sender
 	stamp            []byte // and the head that goes with it
 }
+
+// SetUnsentLimit does what TCP_NOTSENT_LOWAT does on the product's own socket.
+func (c *conn) SetUnsentLimit(bytes int) { c.writer.moreUnsent.Store(int64(bytes - unsentBytes)) }
 
 // Write implements net.Conn.
 func (c *conn) Write(p []byte) (int, error) { return c.WriteBoth(nil, p) }
@@ -130,7 +134,8 @@ func (c *conn) send(head, body []byte, under *waiter) (int, error) {
 	head, body = first(out.chunkBytes(), head, body)
 	size := len(head) + len(body)
 	at := now()
-	room := max(min(w.unsent.fallsTo(unsentBytes, at), w.departs-leadTime), w.departs-horizon, w.unacked.fallsTo(windowBytes-size, at))
+	unsentLimit := unsentBytes + int(w.moreUnsent.Load())
+	room := max(min(w.unsent.fallsTo(unsentLimit, at), w.departs-leadTime), w.departs-horizon, w.unacked.fallsTo(windowBytes-size, at))
 	if room > at {
 		if err := under.sleep(room); err != nil || out.cut() {
 			return 0, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 
@@ -76,7 +77,27 @@ func (c *capacities) processors(id scenario.ID) float64 {
 	if cores := c.scenario.Regions.Cores(); c.options.Processors > 0 && int(id) >= cores {
 		part = c.options.Processors / float64(len(c.world.Members())-cores-c.scenario.Load.Clients)
 	}
+	if confinedTo := c.world.Processors(id); confinedTo > 0 {
+		fellows := 0
+		for _, m := range c.world.Members() {
+			if c.world.Processors(m.ID) == confinedTo {
+				fellows++
+			}
+		}
+		part = float64(confinedTo) / float64(fellows)
+	}
 	return part * c.world.Throttle(id).RunningShare()
+}
+
+// busyShare returns the part of the time for which a node can keep its line busy. While it is stopped, the
+// line goes on with what the sockets have taken: a window's worth for each of as few children as there are lanes.
+func (c *capacities) busyShare(id scenario.ID, line float64) float64 {
+	cycle := c.world.Throttle(id)
+	if cycle.Stopped == 0 {
+		return 1
+	}
+	coasts := min(gossip.Lanes*windowBytes/2/(line*c.stream), cycle.Stopped.Seconds())
+	return cycle.RunningShare() + coasts/cycle.Of.Seconds()
 }
 
 // down returns what id can take in, with an even part of what it shares.
@@ -92,7 +113,8 @@ func (c *capacities) up(id scenario.ID) float64 {
 		return 0
 	}
 	mates, shared := c.mates(id)
-	line := min(c.streams(c.world.Line(id).UpMbit), c.streams(shared.UpMbit)/mates) * c.world.Throttle(id).RunningShare()
+	line := min(c.streams(c.world.Line(id).UpMbit), c.streams(shared.UpMbit)/mates)
+	line *= c.busyShare(id, line)
 	busy := c.takeCost
 	if c.world.Members()[id].Kind == scenario.Core {
 		line, busy = line-agreementCopies, c.coreCost

@@ -97,16 +97,18 @@ type fleet struct {
 	sim.Queue[event]
 	scenario *scenario.Scenario
 	options  Options
-	world    *scenario.World
-	random   *rand.Rand
-	nodes    []*node // cores first
-	cores    []*node
-	named    map[string]*node
-	links    [][]regionLink
-	cuts     int // partitions in force
-	conns    gossip.Conn
-	wire     []byte
-	pieces   [stream.MaxParts]gossip.Piece
+	// slowHosts are those of slow_host events, by their processors.
+	slowHosts map[int]*host
+	world     *scenario.World
+	random    *rand.Rand
+	nodes     []*node // cores first
+	cores     []*node
+	named     map[string]*node
+	links     [][]regionLink
+	cuts      int // partitions in force
+	conns     gossip.Conn
+	wire      []byte
+	pieces    [stream.MaxParts]gossip.Piece
 	// booted is when all nodes have started, start the end of the warm-up, and
 	// stop the end of the load.
 	booted, start, stop time.Duration

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
@@ -39,9 +40,10 @@ type host struct {
 
 // process is a node as its host sees it.
 type process struct {
-	host     *host
-	throttle scenario.Cycle
-	inbox    []func()
+	// host is where it runs now: at home, unless a slow_host event confines it.
+	host, home *host
+	throttle   scenario.Cycle
+	inbox      []func()
 	// running says that an input from the inbox is being handled.
 	running bool
 	// worked is the processor time that it has used.
@@ -51,6 +53,7 @@ type process struct {
 // house puts the nodes of each shared line on one host, and each other node on its
 // own. With Options.Processors, all receivers are on one.
 func (f *fleet) house() {
+	f.slowHosts = map[int]*host{}
 	common := &host{fleet: f, processors: f.options.Processors}
 	for _, n := range f.nodes {
 		own := &host{fleet: f, processors: f.options.hostProcessors(n.Kind)}
@@ -62,7 +65,21 @@ func (f *fleet) house() {
 		default:
 			n.host = own
 		}
+		n.home = n.host
 	}
+}
+
+// confine moves a node to the host of all that are confined to so many processors, or home if that is 0.
+func (n *node) confine(processors int) {
+	f := n.fleet
+	if processors == 0 {
+		n.host = n.home
+		return
+	}
+	if f.slowHosts[processors] == nil {
+		f.slowHosts[processors] = &host{fleet: f, processors: float64(processors)}
+	}
+	n.host = f.slowHosts[processors]
 }
 
 func (o Options) hostProcessors(kind scenario.Kind) float64 {
@@ -128,14 +145,15 @@ func (h *host) dispatch() {
 	}
 }
 
-// timeHost tells a life's machine now and then how long a timer waits for its turn.
-func (n *node) timeHost(l *life) {
+// timeHost tells a life's machine now and then how long some work waits for its turn, as a relay does.
+func (n *node) timeHost(l *life, random *rand.Rand) {
 	f := n.fleet
-	due := f.Now() + gossip.TimeHostEvery
+	due := f.Now() + gossip.TimeHostEvery/2 + time.Duration(random.Int64N(int64(gossip.TimeHostEvery)))
 	f.at(due, func() {
 		n.input(l, func() {
 			l.NoteHostDelay(f.Now() - due)
-			n.timeHost(l)
+			l.stallBytes = l.StallBytes()
+			n.timeHost(l, random)
 		})
 	})
 }

@@ -93,6 +93,8 @@ type end struct {
 	departs, arrives time.Duration
 	window           cubic.Sender
 	draining, closed bool
+	// takenBytes is how much of the rest the socket had taken when its node last ran. That goes without the node.
+	takenBytes int
 	// sliced is the piece that it sends in slices.
 	sliced gossip.Piece
 	// stalled says that a cut or a pause holds up the first frame.
@@ -147,12 +149,22 @@ func (e *end) close() {
 // drain puts waiting frames on the wire, as far as the socket takes them.
 func (e *end) drain() {
 	f, from, to := e.node.fleet, e.node, e.far.node
+	if from.runsAt() == f.Now() {
+		e.takenBytes = e.life.stallBytes
+	}
 	for e.onWire < len(e.frames) && !e.draining && e.wireBytes < windowBytes/2 { // the other half awaits its acknowledgment
 		fr, link := &e.frames[e.onWire], &f.links[from.Region][to.Region]
-		if ready := max(e.departs-time.Duration(from.up.nanosPerByte*unsentBytes), from.runsAt()); ready > f.Now() {
+		ready := e.departs - time.Duration(from.up.nanosPerByte*unsentBytes)
+		if fr.bytes > e.takenBytes {
+			ready = max(ready, from.runsAt())
+		}
+		if ready > f.Now() {
 			e.draining = true
 			f.At(ready, event{kind: drain, end: e})
 			return
+		}
+		if from.runsAt() > f.Now() {
+			e.takenBytes -= fr.bytes
 		}
 		e.departs = max(e.departs, from.up.book(f.Now(), fr.bytes), link.book(f.Now(), fr.bytes), to.down.book(f.Now(), fr.bytes),
 			f.bookShared(from, to, fr.bytes))

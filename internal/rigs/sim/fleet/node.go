@@ -61,6 +61,8 @@ type life struct {
 	// wakeAt is when its timer is set for.
 	wakeAt     time.Duration
 	powerCutAt time.Duration
+	// stallBytes is what its sockets hold for the times when it does not run.
+	stallBytes int
 	// held is the size of the blocks that the machine has not released.
 	held  int
 	woken bool
@@ -79,6 +81,7 @@ func (n *node) conform() {
 	n.up.setMbit(state.UpMbit)
 	n.down.setMbit(state.DownMbit)
 	n.delay, n.throttle = state.Delay, f.world.Throttle(n.ID)
+	n.confine(f.world.Processors(n.ID))
 	n.readRate, n.slow = f.world.ReadRate(n.ID)
 	switch down := f.world.Down(n.ID) || f.Now() < n.bootAt; {
 	case down && n.life != nil:
@@ -121,10 +124,10 @@ func (n *node) boot() {
 		Policy: n.life.policy, Rand: random, Actions: n, Spool: n.newSpool(),
 		Processors: int(math.Ceil(n.host.processors)), Sockets: cmp.Or(f.options.Sockets, usualSockets),
 	})
+	n.timeHost(n.life, rand.New(rand.NewPCG(uint64(f.scenario.Seed), uint64(n.ID))))
 	if n.Kind == scenario.Receiver {
 		n.number = 0
 		n.openReader()
-		n.timeHost(n.life)
 	} else {
 		n.archive(n.published)
 	}
