@@ -7,6 +7,8 @@
 // reads get goroutines of their own. So no neighbor and no application can hold
 // up another, and the machine only ever sees blocks that a core signed, all of
 // one epoch.
+//
+// The reasons are in journal/decisions: 0062 and 1052.
 package relay
 
 import (
@@ -48,6 +50,8 @@ type Config struct {
 	Pacer *transport.Pacer
 	// BlockCompressor and HistoryCompressor compress what a core publishes, and what it reads for its neighbors. They may be nil.
 	BlockCompressor, HistoryCompressor *compressor.Compressor
+	// ToCores, unless nil, reaches cores that the node cannot dial itself.
+	ToCores transport.Network
 	// Spool is for a receiver.
 	Spool SpoolConfig
 	// FormerUplink is what Uplink returned before a restart, or 0.
