@@ -26,6 +26,8 @@ type host struct {
 	// waits are the latest samples, oldest first, and delay is what they come to.
 	waits [hostSamples]time.Duration
 	delay time.Duration
+	// busy says that it is short of time right now, and not only now and then.
+	busy bool
 	// told is the last delay of which neighbors were told at once, in nanoseconds.
 	told fading
 }
@@ -38,9 +40,13 @@ func delayOf(waits [hostSamples]time.Duration) time.Duration {
 		sum += wait
 	}
 	mean := (sum - slices.Max(waits[:])) / (hostSamples - 1)
+	return max(latestOf(waits), mean)
+}
+
+func latestOf(waits [hostSamples]time.Duration) time.Duration {
 	latest := waits[hostSamples-quickSamples:]
 	slices.Sort(latest)
-	return max(latest[quickSamples/2], mean)
+	return latest[quickSamples/2]
 }
 
 // NoteHostDelay reports how long some work of the driver's has waited for its turn. Sources hear at once of a delay that
@@ -50,7 +56,7 @@ func (m *Machine) NoteHostDelay(wait time.Duration) {
 	copy(h.waits[:], h.waits[1:])
 	h.waits[hostSamples-1] = wait
 	wasShort := h.delay > shortHost
-	h.delay = delayOf(h.waits)
+	h.delay, h.busy = delayOf(h.waits), latestOf(h.waits) > shortHost
 	ranShort := h.delay > shortHost && !wasShort
 	doubled := h.delay > shortHost/2 && float64(h.delay) > 2*h.told.now(m.Now)
 	if !ranShort && !doubled {

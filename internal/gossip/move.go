@@ -114,14 +114,14 @@ func (m *Machine) leaveParent(l *lane) {
 	m.decide("left the parent "+p.title(), why)
 }
 
-// staysCalm reports that a track has moved so often in vain that it must wait, or would move for a price
-// alone while all hosts are short of time. Each move costs a copy of all that is under way.
-// Those that surely relieve a line may go ahead.
+// staysCalm reports that a track has moved so often in vain that it must wait, or that all hosts are short of time and
+// the parent is not at fault. Each move costs a copy of all that is under way. Those that surely relieve a line may go ahead.
 func (m *Machine) staysCalm(l *lane, present, best candidate) bool {
-	if best.grade == present.grade && present.grade < strained && m.isLate(l) && m.allAreShort() {
-		return true
+	if present.grade == gone {
+		return false
 	}
-	if present.grade == gone || m.Now >= l.track.calmUntil {
+	hasNoTime := m.allAreShort() && m.isLate(l) && m.slowness(l) == 0 && !m.overfills(l, present.peer)
+	if m.Now >= l.track.calmUntil && !hasNoTime {
 		return false
 	}
 	relievesLink := present.peer.Far && !best.peer.Far

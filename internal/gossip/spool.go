@@ -98,7 +98,7 @@ func (m *Machine) spoolPiece(h *held) {
 // third as much as relaying all four, so the faster the stream, the fewer nodes do it.
 func (m *Machine) affordsSpool() bool {
 	rank := float64(m.Name/Lanes%100) / 100
-	return rank*m.StreamRate/Lanes <= meanSpoolRate && m.hostDelay() <= shortHost
+	return rank*m.StreamRate/Lanes <= meanSpoolRate && !m.host.busy
 }
 
 // reachOf returns from where on the node offers a lane. While its uplink is weak, that leaves out the spool.

@@ -12,6 +12,7 @@ package spread
 
 import (
 	"math"
+	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
 )
@@ -40,10 +41,12 @@ func (p *Policy) tuneShare(v *gossip.View, t *gossip.Tuning) {
 	if v.Load == 0 { // there is no child to keep meanwhile
 		p.lately = capacity
 	}
-	unsteady := 1 - steadiness(v, v.HostDelay)
+	// Steadiness counts slowly: when all hosts run short, a node knows it of its own first.
+	relative := relativeUplink(v, p.lately, whole)
+	unsteady := 1 - relativeUplink(v, p.lately, steadiness)/relative
 	p.unsteady = unsteady + (p.unsteady-unsteady)*fade
-	own := p.lately * (1 - p.unsteady)
-	share, most := spareShare*gossip.Lanes*own/meanUplink(v, own), min(relayFill*capacity/laneRate, processorLanes(v, laneRate))
+	relative *= 1 - p.unsteady
+	share, most := spareShare*gossip.Lanes*relative, min(relayFill*capacity/laneRate, processorLanes(v, laneRate))
 	if !v.Source {
 		share = max(min(share, mostShare(v)), shareOfGuests(v, p.lately))
 	} else {
@@ -75,21 +78,25 @@ func (p *Policy) tuneOverload(v *gossip.View, most, carried, fade float64) float
 	return p.overload
 }
 
-// meanUplink returns that of the receivers around a node, each by its steadiness. In a small zone, some of the others count too.
-func meanUplink(v *gossip.View, own float64) float64 {
+// relativeUplink returns a node's own over the mean of the receivers around it. Of each, the part counts
+// that goes with its host delay. In a small zone, some of the others count too.
+func relativeUplink(v *gossip.View, own float64, part func(*gossip.View, time.Duration) float64) float64 {
+	own *= part(v, v.HostDelay)
 	sum, count := own, 1.0
 	for _, far := range [...]bool{false, true} {
 		for _, p := range v.Peers {
 			if !p.Source && p.Far == far && p.Status.Capacity > firstGuess && (!far || count < gossip.Lanes) {
-				sum, count = sum+float64(p.Status.Capacity)*steadiness(v, p.Status.HostDelay), count+1
+				sum, count = sum+float64(p.Status.Capacity)*part(v, p.Status.HostDelay), count+1
 			}
 		}
 	}
 	if v.Source && count > 1 {
 		sum, count = sum-own, count-1
 	}
-	return sum / count
+	return own * count / sum
 }
+
+func whole(*gossip.View, time.Duration) float64 { return 1 }
 
 func sticky(old, latest float64) float64 {
 	if math.Max(old, latest) > tolerance*math.Min(old, latest) {

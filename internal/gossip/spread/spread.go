@@ -34,7 +34,7 @@ type Policy struct {
 	// lately is the uplink's capacity, which it follows down over shareMemory, as of latelyAt.
 	lately   float64
 	latelyAt time.Duration
-	// unsteady is the part of its uplink that does not count for its share, since its host stalls.
+	// unsteady is the part of its share that it gives up, since its host stalls more than others. It is negative if less.
 	unsteady float64
 	// shortfall is the part of its spare uplink that a source has lately failed to give its laggards.
 	shortfall float64
