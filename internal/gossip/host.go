@@ -32,14 +32,17 @@ type host struct {
 	told fading
 }
 
-// delayOf returns the median of the latest waits, or the mean of all if that is more. The
-// longest is left out of the mean, since one pause says nothing of the time to come.
+// delayOf returns the median of the latest waits, or the mean of all if that is more, and shows a shortage. A lesser
+// mean would only lengthen the blocks. The longest wait is left out of it, since one pause says nothing of the time to come.
 func delayOf(waits [hostSamples]time.Duration) time.Duration {
 	var sum time.Duration
 	for _, wait := range waits {
 		sum += wait
 	}
 	mean := (sum - slices.Max(waits[:])) / (hostSamples - 1)
+	if mean <= shortHost {
+		return latestOf(waits)
+	}
 	return max(latestOf(waits), mean)
 }
 
