@@ -94,6 +94,7 @@ events:
   - {at: 0s, do: pause, who: {role: leader}, for: 300ms}
   - {at: 0s, do: slow_reader, who: {role: receiver, count: 1}, per_s: 0}
   - {at: 0s, do: throttle, who: {role: any}, stopped: 5ms, of: 50ms, for: 3500ms}
+  - {at: 0s, do: slow_host, who: {role: receiver, region: east}, processors: 1, for: 2s}
   - {at: 500ms, do: join, region: west, count: 2}
   - {at: 500ms, do: link, between: [east, west], rtt: 20ms, for: 1s}
   - {at: 500ms, do: node, who: {role: receiver}, delay: 2ms}

@@ -58,6 +58,7 @@ func TestAThrottledNodeRunsAtItsOwnPhase(t *testing.T) {
 
 func TestBadThrottlesAndSharedLinesAreNamed(t *testing.T) {
 	for more, want := range map[string]string{
+		"events: [{at: 0s, do: slow_host, who: {role: receiver}}]":             "processors must be 1 or more",
 		"events: [{at: 0s, do: throttle, who: {role: receiver}, of: 1s}]":      "stopped is missing",
 		"events: [{at: 0s, do: throttle, who: {role: receiver}, stopped: 1s}]": "of must be longer",
 		"shared_lines: [{who: {role: receiver}}]":                              "nodes must be",

@@ -168,6 +168,18 @@ func TestAFullLinePushesBack(t *testing.T) {
 	})
 }
 
+func TestAWriterThatStopsLeavesWhatItsSocketMayHold(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T, r rig) {
+		const limit = 4 * unsentBytes
+		r.SetLine(west, Line{UpMbit: 100})
+		to, from := r.connect(east, west)
+		from.SetUnsentLimit(limit)
+		f := flood(from, to, 16<<10)
+		time.Sleep(time.Second)
+		near(t, "bytes taken but not delivered", f.written.Load()-f.read.Load(), limit, 0.2)
+	})
+}
+
 func TestALiftedCapFreesTheLink(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T, r rig) {
 		r.SetLink(0, 1, Link{Mbit: 10})

@@ -1,0 +1,43 @@
+package fleet_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/rigs/sim/fleet"
+)
+
+// Each receiver runs for 14 ms in 100. The seeds differ in where the weak uplinks are.
+func TestHostsThatStallAreOnTime(t *testing.T) {
+	for share, p99 := range map[float64]float64{1: 2000, 0.3: 500} {
+		t.Run(fmt.Sprint(share), func(t *testing.T) {
+			t.Parallel()
+			s := stock(t, "stalling-hosts")
+			s.Events[0].Who.Share, s.Duration = new(share), 12*time.Second
+			if err := fleet.Feasible(s, fleet.Options{}); err != nil {
+				t.Fatal(err)
+			}
+			for range 6 {
+				if r := run(t, s, fleet.Options{}); len(r.Violations) > 0 || r.Delivery.P99 > p99 {
+					t.Errorf("with seed %d: %v", s.Seed, r)
+				}
+				s.Seed++
+			}
+		})
+	}
+}
+
+// The receivers need a fifth more time than they get, so they fall behind. Copies would take more of it.
+func TestAFleetThatIsShortOfTimeWastesLittle(t *testing.T) {
+	t.Parallel()
+	s := stock(t, "stolen-time")
+	s.Events[0].For, s.Duration = 8*time.Second, 9*time.Second
+	if fleet.Feasible(s, fleet.Options{}) == nil {
+		t.Fatal("the processors are enough")
+	}
+	r := run(t, s, fleet.Options{LateUntil: time.Hour})
+	if len(r.Violations) > 0 || r.Delivery.Max < 1000 || r.Copies > 1.015 {
+		t.Error(r)
+	}
+}
