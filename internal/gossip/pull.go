@@ -103,7 +103,7 @@ func (m *Machine) fellowsQueue(l *lane) time.Duration {
 // lender returns whom to pull from: a relay in the zone that has room, and has
 // advertised the piece or else has a path that parts early from the lane's own.
 func (m *Machine) lender(l *lane) (best *Peer) {
-	if m.choked(l.track) || m.ShortOfTime {
+	if m.choked(l.track) || m.host.busy {
 		return nil // a copy would only lengthen the node's own queue
 	}
 	var least time.Duration

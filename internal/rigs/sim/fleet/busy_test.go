@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/rigs/sim/fleet"
 )
 
@@ -32,12 +33,12 @@ func TestHostsThatStallAreOnTime(t *testing.T) {
 func TestAFleetThatIsShortOfTimeWastesLittle(t *testing.T) {
 	t.Parallel()
 	s := stock(t, "stolen-time")
-	s.Events[0].For, s.Duration = 8*time.Second, 9*time.Second
+	s.Events[0].Who.Role, s.Events[0].For, s.Duration = scenario.ReceiverRole, 6*time.Second, 12*time.Second
 	if fleet.Feasible(s, fleet.Options{}) == nil {
 		t.Fatal("the processors are enough")
 	}
 	r := run(t, s, fleet.Options{LateUntil: time.Hour})
-	if len(r.Violations) > 0 || r.Delivery.Max < 1000 || r.Copies > 1.015 {
+	if len(r.Violations) > 0 || r.Delivery.Max < 1000 || r.Copies > 1.01 {
 		t.Error(r)
 	}
 }
