@@ -20,7 +20,7 @@ It is the lateness of a timer, as before, with four changes.
   The mean counts only above 5 ms. Below that it only made blocks longer: on draw 5300021 the median worst wait of 16 seeds was
   3.7 s with it, 2.1 s without, and 1.6 s before all this.
 
-The simulator adds up to 10 ms for frames that have arrived and are unread, since its nodes take one frame in a turn.
+The simulator's timers wait their turn in the same way. Its signal is weaker under a backlog, since its nodes take one frame in a turn.
 
 ## What each change gains
 
@@ -37,7 +37,7 @@ Simulated p99 in ms. "All" is `stalling-hosts.yaml`, and "some" the same with 30
 | Shares by steadiness | 248 to 590 | 132 to 194; duplicates from 3.4% to 0.6% |
 
 Staying calm halved the moves of a simulated fleet that lacks a fifth of the time (33 to 16 a node and minute), and took its
-duplicates from 1.7% to 0.7%. The final rule, which needs the host to be short right now, has 22 and 0.9%.
+duplicates from 1.7% to 0.7%. That was before the rule came to need a host that is short right now.
 
 Real runs of commit f472ffa2 against 8af4ba74, in turn. Each scenario had eight of 32 virtual processors, of which 0 to 11% were stolen.
 
@@ -56,7 +56,7 @@ On another machine, which was busy with other work, with 47% withheld:
 
 | | lowest estimate of a core, of its start | receivers under 0.8, of 33 | MB/s from 2 to 8 s after, of 41 |
 | --- | --- | --- | --- |
-| Before | 0.11, 0.14 | 18, 9 | 33, 57 |
+| Before | 0.11, 0.14 | 18, 9 | 33, 56 |
 | All but the excuse for waits | 0.48, 0.22 | 4, 2 | 60, 55 |
 | All | 1.00, 1.00, 1.00 | 0, 0, 0 | 50, 62, 25 |
 
@@ -80,6 +80,8 @@ I infer from this that the limit is now the processor. Cheaper pieces, or shares
 - **A larger margin for moves** saved none. Under a shortage few moves are for a price.
 - **Smoothing only the node's own steadiness** tripled the moves where all stall. The ratio to the neighbors is smoothed instead.
 - **Ignoring all timings on a short host** would hide a line that really narrows, for as long as the host is busy. So waits are subtracted.
+- **Sparing a core's limit on its lanes while its children are short** overloaded thin cores: draw 701205 went from 3 s late to 4 to 8. Only its own shortage counts.
+- **Adding the age of unread frames to the simulator's signal** made nothing clearer, and was dropped.
 - I took the seeds that stayed late for a lack of uplink. One child took all four lanes over one connection, whose buffers hold less than a stall of them.
 
 ## The lab

@@ -54,7 +54,7 @@ func (p *Policy) tuneShare(v *gossip.View, t *gossip.Tuning) {
 		// History gives way to agreement, so laggards may get far less than the line has to spare.
 		goal := 1.0
 		carried := p.uplink.carried.PerSecond(v.Now) / laneRate
-		if !p.uplink.onset.short && v.HeldBack >= gossip.Lanes && carried < float64(v.Load)/100+float64(v.HeldBack)/5 {
+		if !v.ShortOfTime && v.HeldBack >= gossip.Lanes && carried < float64(v.Load)/100+float64(v.HeldBack)/5 {
 			goal = min(max(carried, gossip.Lanes)/most, 1)
 		}
 		p.shortfall = 1 - goal + (p.shortfall-1+goal)*fade
@@ -67,10 +67,10 @@ func (p *Policy) tuneShare(v *gossip.View, t *gossip.Tuning) {
 
 // tuneOverload returns by what part a source overrates the lanes that it can feed. Its timings and agreement's
 // share are both guesses, but while most of its live lanes wait for a queue, it can feed just what it carries.
-// That says nothing of its line while it, or most of its children, are short of time.
+// That says nothing of its line while it is short of time.
 func (p *Policy) tuneOverload(v *gossip.View, most, carried, fade float64) float64 {
 	goal := 0.0
-	if !p.uplink.onset.short && v.Queued > fewLanes && 2*100*v.Queued > v.Load {
+	if !v.ShortOfTime && v.Queued > fewLanes && 2*100*v.Queued > v.Load {
 		goal = max(1-max(carried*relayFill, fewLanes)/most, 0)
 	}
 	if goal > p.overload {

@@ -151,24 +151,11 @@ func (n *node) timeHost(l *life, random *rand.Rand) {
 	due := f.Now() + gossip.TimeHostEvery/2 + time.Duration(random.Int64N(int64(gossip.TimeHostEvery)))
 	f.at(due, func() {
 		n.input(l, func() {
-			l.NoteHostDelay(f.Now() - due + l.backlogWait(due))
+			l.NoteHostDelay(f.Now() - due)
 			l.stallBytes = l.StallBytes()
 			n.timeHost(l, random)
 		})
 	})
-}
-
-// backlogWait returns how much longer a real node's work would wait from some time on. Here a node takes one frame
-// of each connection in its turn. A real one reads each until it is empty, or the runtime's slice is over.
-func (l *life) backlogWait(since time.Duration) time.Duration {
-	const runtimeSlice = 10 * time.Millisecond
-	var longest time.Duration
-	for _, e := range l.ends {
-		if from := e.far; from.onWire > 0 && !from.stalled && from.frames[0].arrives < since {
-			longest = max(longest, since-from.frames[0].arrives)
-		}
-	}
-	return min(longest, runtimeSlice)
 }
 
 // cost returns the processor time for one end of a frame.
