@@ -64,8 +64,12 @@ func agreementSamples() (samples []sample) {
 		paxos.FetchBatches{IDs: []record.BatchID{id}},
 		paxos.FetchSlots{From: 1},
 		paxos.Slots{Values: accepts},
-		paxos.FetchBlocks{Cursor: 1 << 63, From: 1, EarlyBytes: 2, WindowBytes: 3},
+		paxos.FetchBlocks{Cursor: 1 << 63, From: 1, EarlyBytes: 2, WindowBytes: 3, Pieces: true},
 		paxos.Block{Block: stream.Block{Header: header, Body: []byte("body")}, Epoch: 4, SentAt: time.Hour, FlightBytes: 5},
+		paxos.BlockPiece{
+			Whole:  paxos.Whole{Header: header, Epoch: 4, Compressed: true, Bytes: 70, BodyBytes: 80, Sum: 1 << 31},
+			Offset: 6, SentAt: time.Hour, FlightBytes: 5, Piece: []byte("piece"),
+		},
 		paxos.Base{Header: header, Offset: 6, Total: 70, SentAt: time.Hour, Piece: []byte("piece")},
 	} {
 		payload, _ := paxos.Payload(m)

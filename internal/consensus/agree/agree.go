@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/estimate"
-	"tidewater.example/tidewater/internal/base/flow"
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -81,8 +80,11 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	switch s.Kind {
 	case paxos.Transit:
 		queue, ok := t.inlets[s.Peer].arrived(v, s)
+		if s.InTurn && v.Me().Opinion.Parent.Has(s.Peer) {
+			t.catchUp.progressAt, t.catchUp.midBlock = v.Now, true
+		}
 		if ok && !s.Batch && v.Me().Opinion.Parent.Has(s.Peer) {
-			t.catchUp.arrived(v.Now, s.Bytes, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
+			t.catchUp.arrived(v.Now, s, queue, t.links[s.Peer].roundTrips.Quantile(0))
 		}
 	case paxos.StatusTransit:
 		l := &t.inlets[s.Peer]
@@ -200,9 +202,11 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.judge(v, trip, queue, t.refill.owed)
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
-	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
-	plan.FeedRate, u.missed = t.feedRate(v), v.Missed().Has(v.Self)
+	u.missed = v.Missed().Has(v.Self)
 	plan.Pass, plan.Opinion.Ahead = u.votePastGap(v)
+	plan.Opinion.Late, plan.Opinion.Parent = u.late, paxos.Only(u.parent)&v.Others()
+	leastWindow := u.leastWindow(v, t.links[u.parent].roundTrips.Quantile(0))
+	plan.WindowBytes, plan.FeedRate = max(u.window.Bytes(), leastWindow), t.feedRate(v, leastWindow)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {

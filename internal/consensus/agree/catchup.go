@@ -22,7 +22,7 @@ const (
 	roundsBeforeCheckpoint = 2
 	// cursorQueue is the queue that a cursor aims for. It has a price, so spare copies give way.
 	cursorQueue = leastPrice * 5 / 4
-	// missedQueue is its aim while commits wait for this core. Gossip aims for less, and so leaves it the link.
+	// missedQueue is its aim while commits wait for its blocks. Gossip aims for less, and so leaves it the link.
 	missedQueue = 3 * leastPrice
 	// firstWindowBytes takes a link of 100 Mbit/s 20 ms.
 	firstWindowBytes = 256 << 10
@@ -31,6 +31,8 @@ const (
 	standstillFor = outage / 2
 	// leastGap is the lag from which a core that commits wait for votes past its gap.
 	leastGap = outage
+	// The pause before its first such vote leaves a backlog of commands. Its cursor idles for this long, and leaves them the link.
+	idleFor = outage
 )
 
 // catchUp decides when a core is late, and whose blocks it then takes in place of
@@ -39,6 +41,8 @@ type catchUp struct {
 	late, cutOff bool
 	// missed says that commits wait for this core.
 	missed bool
+	// ahead says that it votes past a gap, so that they wait for its batches and not for its blocks.
+	ahead bool
 	// lateAt is when it last was.
 	lateAt time.Duration
 	// unpushedAt is when it last was, and did not vote past a gap.
@@ -55,9 +59,11 @@ type catchUp struct {
 	window flow.Window
 	filled bool
 	pace   feedPace
-	// progressAt is when the parent was chosen or sent a piece of a checkpoint, or lastBlock rose.
+	// progressAt is when the parent was chosen or sent a piece of a checkpoint or of the next block, or lastBlock rose.
 	progressAt time.Duration
 	lastBlock  uint64
+	// midBlock says that pieces of the next block have come, which a change of parent would waste.
+	midBlock bool
 	// leastLag is the least under this parent, since its checkpoint.
 	leastLag time.Duration
 	// drainedAt is when it first had all that this parent's log held, or 0.
@@ -72,22 +78,33 @@ type catchUp struct {
 //
 // Once the window has filled the link it grows by an eighth in a round trip, not twofold.
 // Each overshoot makes the other windows on the link shrink too, and gossip's carry the live stream.
-func (u *catchUp) arrived(now time.Duration, bytes int, s flow.Sample) {
+func (u *catchUp) arrived(now time.Duration, payload paxos.Sample, queue, roundTrip time.Duration) {
+	s := flow.Sample{FlightBytes: payload.FlightBytes, Queue: queue, RoundTrip: roundTrip}
 	if s.FlightBytes == 0 {
 		u.progressAt, u.leastLag = now, math.MaxInt64 // nothing is applied while a checkpoint comes
 		return
 	}
-	u.pace.arrived(now, bytes, s.RoundTrip)
+	u.pace.arrived(now, payload, roundTrip)
 	// A block is not in its own way, however long it takes on a slow link.
-	s.Queue = max(s.Queue-s.RoundTrip*time.Duration(bytes)/time.Duration(s.FlightBytes), 0)
+	s.Queue = max(s.Queue-s.RoundTrip*time.Duration(payload.Bytes)/time.Duration(s.FlightBytes), 0)
 	aim := cursorQueue
-	if u.missed {
+	if u.missed && !u.ahead {
 		aim = missedQueue
 	}
 	if u.filled = u.filled || u.window.Standing() > aim; u.filled {
 		s.Queue = max(s.Queue, aim-aim/slowGrowth)
 	}
 	u.window.Acked(now, s, aim)
+}
+
+// leastWindow returns the window below which no queue takes a cursor. Delays have other causes too, such as busy
+// processors at either end or in between, and a window that went by those would shrink until the core gained nothing.
+// So the cursor keeps most of what its link has been seen to carry beyond the live stream's copies. In
+// case the link has narrowed since, that is never more than any cursor begins with.
+func (u *catchUp) leastWindow(v *paxos.View, roundTrip time.Duration) int {
+	const liveCopies, share = 3, 0.75
+	spare := u.pace.best - liveCopies*u.pace.streamRate(v.Now, v.Peers[u.parent].LastBlock)
+	return min(int(share*max(spare, 0)*(roundTrip+u.window.Standing()).Seconds()), firstWindowBytes)
 }
 
 // firstWindow returns the window to start with. It is there to leave room for the live
@@ -146,6 +163,10 @@ func (u *catchUp) votePastGap(v *paxos.View) (pass, ahead bool) {
 	if u.late && !ahead {
 		u.unpushedAt = v.Now
 	}
+	u.ahead = ahead
+	if ahead && v.Now-u.unpushedAt < idleFor {
+		u.window, u.filled = flow.WindowOf(1), false
+	}
 	return pass, ahead
 }
 
@@ -198,7 +219,7 @@ func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Dur
 	// A full link can silence a parent for this core, but hardly for the next one too.
 	dead := !w.alive.Has(u.parent) && best != v.Self && v.Peers[best].Opinion.Gone.Has(u.parent)
 	if (useless || nearer || dead) && best != u.parent {
-		u.parent, u.progressAt, u.leastLag, u.drainedAt = best, v.Now, v.Lag, 0
+		u.parent, u.progressAt, u.leastLag, u.drainedAt, u.midBlock = best, v.Now, v.Lag, 0, false
 		u.window, u.filled = u.firstWindow(v, w, best), false
 		u.pace = feedPace{since: v.Now, firstHead: v.Peers[best].LastBlock}
 	}
@@ -207,7 +228,7 @@ func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Dur
 // review notes a parent that has timed out, lost ground, or whose log ends too far back for slots to follow.
 func (u *catchUp) review(v *paxos.View, w *ways, timeout time.Duration) {
 	if last := v.Me().LastBlock; last > u.lastBlock {
-		u.lastBlock, u.progressAt, u.rounds = last, v.Now, 0
+		u.lastBlock, u.progressAt, u.rounds, u.midBlock = last, v.Now, 0, false
 	}
 	if v.Peers[u.parent].Opinion.Parent != 0 {
 		timeout *= 2 // its own parent times out first
@@ -219,8 +240,11 @@ func (u *catchUp) review(v *paxos.View, w *ways, timeout time.Duration) {
 	switch u.leastLag = min(u.leastLag, v.Lag); {
 	case v.Now-u.progressAt > timeout, u.outranParent(v) && headOf(v, v.Reachable) > v.Me().Applied && inMemory(v) == 0:
 		u.failed, u.progressAt = u.failed|paxos.Only(u.parent), v.Now
-	case v.Lag-u.leastLag > mostLoss<<losses:
+	case v.Lag-u.leastLag > mostLoss<<losses && !u.midBlock:
 		u.failed, u.losses, u.leastLag = w.site(u.parent, distance), min(u.losses+1, mostLossDoublings), v.Lag
+		if u.ahead { // Old batches would come no faster than blocks, and would hold up the new ones.
+			u.failed |= paxos.Only(v.Self)
+		}
 	}
 }
 

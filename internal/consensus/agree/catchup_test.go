@@ -221,3 +221,65 @@ func TestALagThatLiesWithTheParentIsMadeUpBySlots(t *testing.T) {
 		}
 	}
 }
+
+func TestAParentIsKeptWhileTheNextBlockComesInPieces(t *testing.T) {
+	for inTurn, kept := range map[bool]bool{true: true, false: false} {
+		s := behind(5, west)
+		parent, left := s.plan.Opinion.Parent, false
+		for range 50 {
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent.First(), Bytes: 32 << 10, FlightBytes: 64 << 10, InTurn: inTurn})
+			s.view.Lag += 200 * ms
+			s.run(200*ms, nil)
+			left = left || s.plan.Opinion.Parent != parent
+		}
+		if left == kept {
+			t.Errorf("with pieces that are in turn: %v, it has left its parent: %v", inTurn, left)
+		}
+	}
+}
+
+func TestADelayLeavesACursorWhatItsLinkHasCarriedBeyondTheStream(t *testing.T) {
+	const blockBytes, blockEvery = 10_000, 5 * ms
+	for streamEvery, keeps := range map[int]bool{10: true, 3: false} { // in the cursor's blocks
+		s := behind(5, west)
+		parent := s.plan.Opinion.Parent.First()
+		for i := range 800 {
+			var delay time.Duration
+			if i > 400 {
+				delay = 100 * ms
+			}
+			if i%streamEvery == 0 {
+				s.view.Peers[parent].LastBlock++
+			}
+			s.view.Me().LastBlock++
+			s.Observe(&s.view, paxos.Sample{
+				Kind: paxos.Transit, Peer: parent, Time: delay, Bytes: blockBytes, WireBytes: blockBytes, FlightBytes: min(s.plan.WindowBytes+1, 1<<20),
+			})
+			s.run(blockEvery, nil)
+		}
+		if s.plan.WindowBytes > 10*blockBytes != keeps || s.plan.WindowBytes > 256<<10 {
+			t.Errorf("on a link that has carried %d streams, the window is %d", streamEvery, s.plan.WindowBytes)
+		}
+	}
+}
+
+func TestTheCursorOfACoreThatVotesPastAGapGivesWay(t *testing.T) {
+	s := behindAStream(5, east|west, 40e6)
+	parent := s.plan.Opinion.Parent.First()
+	s.view.Me().Passed = 10_000
+	s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
+	after := func(blocks int, queue time.Duration) int {
+		for range blocks {
+			s.view.Me().LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: queue, FlightBytes: max(s.plan.WindowBytes, 100_000)})
+			s.run(100*ms, nil)
+		}
+		return s.plan.WindowBytes
+	}
+	if idle := after(4, 0); idle > 1 || !s.plan.Opinion.Ahead {
+		t.Errorf("while the clients' backlog crosses, the window is %d: %+v", idle, s.plan.Opinion)
+	}
+	if wide, narrow := after(5, 0), after(5, 20*ms); wide < 1<<20 || narrow >= wide {
+		t.Errorf("the window is %d on an empty link, and %d behind gossip's queue", wide, narrow)
+	}
+}

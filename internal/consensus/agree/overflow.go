@@ -98,16 +98,26 @@ type feedPace struct {
 	limit float64
 	// carried measures the bytes that come.
 	carried estimate.Rate
-	// The parent had firstHead blocks at since. So many blocks and bytes have come from it.
-	since         time.Duration
-	firstHead     uint64
-	blocks, bytes float64
+	// onWire measures what they take on the link, over a longer time. best is its highest.
+	onWire estimate.Rate
+	best   float64
+	// The parent had firstHead blocks at since. So many blocks, messages and bytes have come from it.
+	since                   time.Duration
+	firstHead               uint64
+	blocks, messages, bytes float64
 }
 
-func (p *feedPace) arrived(now time.Duration, bytes int, roundTrip time.Duration) {
+func (p *feedPace) arrived(now time.Duration, s paxos.Sample, roundTrip time.Duration) {
+	bytes := s.Bytes
 	p.carried.Memory = cutTrips * max(roundTrip, negligible)
 	p.carried.Add(now, float64(bytes))
-	p.blocks, p.bytes = p.blocks+1, p.bytes+float64(bytes)
+	p.onWire.Memory = outage
+	p.onWire.Add(now, float64(s.WireBytes))
+	p.best = max(p.best, p.onWire.PerSecond(now))
+	p.messages, p.bytes = p.messages+1, p.bytes+float64(bytes)
+	if !s.Later {
+		p.blocks++
+	}
 	if p.limit > 0 {
 		p.limit += float64(bytes) / paceGrowth
 	}
@@ -121,8 +131,8 @@ func (p *feedPace) streamRate(now time.Duration, head uint64) float64 {
 	return float64(head-p.firstHead) * p.bytes / p.blocks / max(now-p.since, standsFor).Seconds()
 }
 
-// feedRate returns Plan.FeedRate.
-func (t *Tuner) feedRate(v *paxos.View) uint64 {
+// feedRate returns Plan.FeedRate, given the least window.
+func (t *Tuner) feedRate(v *paxos.View, leastWindow int) uint64 {
 	u := &t.catchUp
 	trip := t.links[u.parent].roundTrips.Quantile(0)
 	if trip <= negligible {
@@ -136,6 +146,6 @@ func (t *Tuner) feedRate(v *paxos.View) uint64 {
 		p.limit = max(p.limit, lateCoreStreams*p.streamRate(v.Now, v.Peers[u.parent].LastBlock)*trip.Seconds())
 		bytes = min(bytes, p.limit)
 	}
-	// A window holds two blocks of any size.
-	return uint64(max(bytes, 2*p.bytes/max(p.blocks, 1)) / trip.Seconds())
+	// A window holds two messages of any size.
+	return uint64(max(bytes, float64(leastWindow), 2*p.bytes/max(p.messages, 1)) / trip.Seconds())
 }

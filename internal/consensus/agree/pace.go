@@ -46,9 +46,9 @@ const (
 	// between blocks follows that, up to longestSeal: up in about riseIn, and down in fallIn.
 	wakeUps, longestSeal = 8, 80 * time.Millisecond
 	riseIn, fallIn       = time.Second, 8 * time.Second
-	// A core keeps open what it commits in an eighth of the promise, so that
-	// overload queues in the clients. Unless links are thin, it has room for at
-	// least 32 full batches.
+	// A core keeps open what it commits in an eighth of the promise beyond a commit's own
+	// trips, so that overload queues in the clients. Unless links are thin, it has room
+	// for at least 32 full batches.
 	openFor, minOpenBytes = stream.DeliveryDeadline / 8, 32 * sequencer.MaxSlotBytes
 )
 
@@ -102,7 +102,7 @@ func (t *Tuner) pace(v *paxos.View, plan *paxos.Plan, w *ways) {
 		t.followRounds(v, plan)
 	}
 
-	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*max(openFor, 2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
+	plan.OpenBytes = max(int(t.lastDetail.bytesPerSecond*(openFor+2*t.lastDetail.majorityTrip).Seconds()), minOpenBytes)
 	if t.throttle.openBytes > 0 {
 		plan.OpenBytes = min(plan.OpenBytes, int(t.throttle.openBytes))
 	}

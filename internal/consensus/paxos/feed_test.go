@@ -73,7 +73,7 @@ func TestAFeedKeepsItsWindowFullAndSendsNoBlockTwice(t *testing.T) {
 
 func TestACheckpointTakesThePlaceOfTrimmedBlocks(t *testing.T) {
 	var f Feed
-	log := evenLog{base: record.Rebase{Header: stream.Header{Number: 5}, Table: make([]byte, basePieceBytes+1)}, last: 9}
+	log := evenLog{base: record.Rebase{Header: stream.Header{Number: 5}, Table: make([]byte, pieceBytes+1)}, last: 9}
 	request := FetchBlocks{From: 2, WindowBytes: 1}
 	f.Move(request)
 	got := drain(t, &f, log)

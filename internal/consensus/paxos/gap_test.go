@@ -215,3 +215,27 @@ func TestALaterBranchWithinAGapEndsIt(t *testing.T) {
 		t.Error("it keeps slots of the history that the branch has left")
 	}
 }
+
+// Those batches were not pushed to it. Each wait for a proposal, and each further portion, would cost commits a round trip.
+func TestACoreThatVotesPastAGapAsksForAllOpenBatchesAtOnce(t *testing.T) {
+	const batches = 40
+	s := withGap(t)
+	late := s.cores[2]
+	late.policy.parent, late.policy.ahead, late.policy.wantBytes = paxos.Only(0), true, 1
+	asked := map[record.BatchID]bool{}
+	s.loses = func(_ record.Core, m paxos.Message) bool {
+		fetch, _ := m.(paxos.FetchBatches)
+		for _, id := range fetch.IDs {
+			asked[id] = true
+		}
+		_, status := m.(*paxos.Status)
+		return !status
+	}
+	for number := range uint64(batches) {
+		s.open(1, 100+number)
+	}
+	s.talk(1, 2)
+	if len(asked) < batches {
+		t.Errorf("it has asked for %d of %d", len(asked), batches)
+	}
+}

@@ -196,6 +196,8 @@ type FetchBlocks struct {
 	Until uint64
 	// Leap says that no core has the block From, and that a later checkpoint will do.
 	Leap bool
+	// Pieces says that a block may come as BlockPieces. v0.5.0 neither says nor heeds that.
+	Pieces bool
 }
 
 // Detour carries a fetch, an AskAccepted or an Accepted to a core that does not hear its sender.
@@ -218,6 +220,15 @@ type Block struct {
 	FlightBytes int
 }
 
+// BlockPiece is a piece of a finished block, for a cursor. SentAt and FlightBytes are as in Block.
+type BlockPiece struct {
+	Whole       Whole
+	Offset      int
+	SentAt      time.Duration
+	FlightBytes int
+	Piece       []byte
+}
+
 // Base is a piece of a checkpoint. The pieces, in order, precede the blocks
 // when those that were asked for are trimmed, or leapt.
 type Base struct {
@@ -238,6 +249,8 @@ func Payload(m Message) (payload []byte, bulk bool) {
 		return asSent(m.Entries, m.Compressed), true
 	case Block:
 		return asSent(m.Body, m.Compressed), true
+	case BlockPiece:
+		return m.Piece, true
 	case Base:
 		return m.Piece, true
 	default:

@@ -165,6 +165,7 @@ func New(now time.Duration, cfg Config) *Node {
 	n.pool.batches = map[record.BatchID]*pooled{}
 	n.repair.wants = map[record.BatchID]*want{}
 	n.transfer.early = map[uint64]stream.Block{}
+	n.transfer.partial = map[uint64]*joiner{}
 	n.filling.look, n.filling.doubts, n.disk.roomBytes = cfg.Holes, cfg.Doubts, math.MaxInt64
 	n.holdCheckpoint()
 	n.lag = newLagMeter(applied)
@@ -236,6 +237,8 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 		n.receiveDetour(m)
 	case Block:
 		n.receiveBlock(from, m)
+	case BlockPiece:
+		n.receivePiece(from, m)
 	case Base:
 		n.receiveBase(from, m)
 	}

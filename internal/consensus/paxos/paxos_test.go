@@ -154,6 +154,7 @@ func FuzzDecode(f *testing.F) {
 		&paxos.Status{From: 1, Run: 9, Recovered: true, Proposals: accepts, Promise: &paxos.Promise{Accepts: accepts}},
 		paxos.Batch{Tree: paxos.Tree{3}}, paxos.FetchBatches{IDs: accepts[0].Value.Batches}, paxos.FetchSlots{From: 3},
 		paxos.Slots{Values: accepts}, paxos.FetchBlocks{From: 1, WindowBytes: 9}, paxos.Block{FlightBytes: 1}, paxos.Base{Total: 1},
+		paxos.BlockPiece{Whole: paxos.Whole{Bytes: 1, Sum: 2}},
 		paxos.Detour{From: 1, To: 2, Passed: 3, Request: paxos.FetchSlots{From: 3}},
 	} {
 		f.Add(m.Append(nil))

@@ -195,9 +195,13 @@ type Sample struct {
 	Peer  record.Core
 	Time  time.Duration
 	Bytes int
-	// FlightBytes is that of a Block in Transit. Batch says that it is a Batch, which moves no cursor.
+	// FlightBytes is that of a Block or a BlockPiece in Transit. Batch says that it is a Batch, which moves no cursor.
 	FlightBytes int
 	Batch       bool
+	// WireBytes is what it took on the link, if it has FlightBytes.
+	WireBytes int
+	// Later says that it is a BlockPiece but the first, and InTurn that it is one of the next block to install.
+	Later, InTurn bool
 	// Trip is the round trip that a status in StatusTransit has ended, or 0.
 	Trip time.Duration
 }

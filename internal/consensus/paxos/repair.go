@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// A core is after about this much at one time at most, in so many batches.
+	// A core is after about maxWantBytes at one time at most, in so many batches.
 	maxWantBytes, minWants, maxWants = 4 << 20, 8, 2048
+	// maxAheadWantBytes takes its place for votes past a gap. A core that begins those lacks all that
+	// the others have open, and commits wait a round trip more for each further portion.
+	maxAheadWantBytes = 2 * maxOpenBytes
 	// maxFetchSlots bounds the slots that it looks through for them, or sends in
 	// one answer.
 	maxFetchSlots = 512
@@ -25,6 +28,8 @@ type repair struct {
 	// missing is this Poll's list, and round its number.
 	missing []*want
 	round   uint64
+	// wantBytes bounds that list.
+	wantBytes int
 	// sources are the cores that it can ask.
 	sources Set
 	// next is the want for the next value to apply, and pastGap that for the next to vote for after a gap.
@@ -55,10 +60,19 @@ func (n *Node) pullMissing() {
 	}
 	r := &n.repair
 	r.round, r.missing, r.sources = r.round+1, r.missing[:0], n.reachable()
+	usualBytes := min(cmp.Or(n.plan.WantBytes, maxWantBytes), maxWantBytes)
+	r.wantBytes = usualBytes
+	if n.me.Opinion.Ahead {
+		r.wantBytes = maxAheadWantBytes
+	}
 	if n.me.Gapped() && (n.me.Opinion.Ahead || !n.Transferring()) {
 		n.pullSlots(&r.pastGap, n.me.Passed+1, n.votedTo())
 		n.missSlotBatches(n.votedTo() + 1)
 	}
+	if n.me.Opinion.Ahead {
+		n.missOriginBatches()
+	}
+	r.wantBytes = usualBytes
 	switch {
 	case !n.Transferring():
 		n.missAfter(n.me.Applied)
@@ -132,8 +146,7 @@ func (n *Node) ask(w *want) (record.Core, bool) {
 }
 
 func (n *Node) wantsFull() bool {
-	wantBytes := min(cmp.Or(n.plan.WantBytes, maxWantBytes), maxWantBytes)
-	return len(n.repair.missing) >= min(max(wantBytes/max(n.pool.meanBytes, 1), minWants), maxWants)
+	return len(n.repair.missing) >= min(max(n.repair.wantBytes/max(n.pool.meanBytes, 1), minWants), maxWants)
 }
 
 // miss leaves out a batch that no core in reach has, since it would keep the room of those that can come.

@@ -17,6 +17,7 @@ import (
 type puppet struct {
 	nominate   bool
 	late, pass bool
+	ahead      bool
 	parent     paxos.Set
 	gone, deaf paxos.Set
 	wantBytes  int
@@ -35,7 +36,7 @@ func (p *puppet) Plan(v *paxos.View) paxos.Plan {
 		plan.SealEvery, plan.SealBytes = 2*time.Second, 1<<20
 	}
 	plan.Benched, plan.Covered, plan.Opinion.Late = p.benched, p.covered, p.late
-	plan.Pass = p.pass
+	plan.Pass, plan.Opinion.Ahead = p.pass, p.ahead
 	plan.WantBytes, p.nominate = p.wantBytes, false
 	return plan
 }

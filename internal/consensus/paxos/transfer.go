@@ -26,7 +26,9 @@ type transfer struct {
 	parent    Set
 	requestAt time.Duration
 
+	// early has the blocks that wait for their turn, and partial those that wait for pieces. Together they cost earlyBytes.
 	early      map[uint64]stream.Block
+	partial    map[uint64]*joiner
 	earlyBytes int
 	// base is a checkpoint as far as it has come, and baseFrom its sender once it is whole.
 	base       record.Rebase
@@ -49,6 +51,7 @@ func (n *Node) moveCursor() {
 		n.request(t.parent, request)
 		t.parent, t.earlyBytes, n.gossip.due = parent, 0, true
 		clear(t.early)
+		clear(t.partial)
 		request.Cursor = cmp.Or(request.Cursor, uint64(n.me.Run)) + 1
 	}
 	if parent == 0 {
@@ -58,7 +61,7 @@ func (n *Node) moveCursor() {
 	if request.Until == 0 {
 		_, holed := n.view.Peers[parent.First()].Holes.At(request.From)
 		request.WindowBytes, request.Leap = min(max(n.plan.WindowBytes, 1), maxWindowBytes), holed && n.mustLeap()
-		request.BytesPerSecond = n.plan.FeedRate
+		request.BytesPerSecond, request.Pieces = n.plan.FeedRate, true
 	}
 	if request != t.request || n.due(t.requestAt, n.planEvery()) {
 		t.request, t.requestAt = request, n.now
@@ -74,11 +77,63 @@ func (n *Node) wants(number uint64) bool {
 func blockCost(b stream.Block) int { return len(b.Body) + recordCostBytes }
 
 func (n *Node) receiveBlock(from record.Core, m Block) {
-	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
-	foreign := m.Number <= n.seq.Last().Number && m.Contradicts(n.seq.Last())
-	if n.wants(m.Number) && m.Epoch == n.me.Epoch.Number && !n.undone(m.Header) && !foreign {
+	n.observe(Sample{
+		Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes,
+		WireBytes: len(asSent(m.Body, m.Compressed)),
+	})
+	if n.takes(m.Header, m.Epoch) {
 		n.transfer.keep(m.Block)
 	}
+}
+
+func (n *Node) receivePiece(from record.Core, m BlockPiece) {
+	if !m.fits() {
+		return
+	}
+	header := m.Whole.Header
+	n.observe(Sample{
+		Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: m.cost(), FlightBytes: m.FlightBytes,
+		WireBytes: len(m.Piece), Later: m.Offset > 0, InTurn: header.Number == n.seq.Last().Number+1,
+	})
+	if n.transfer.parent.Has(from) && n.takes(header, m.Whole.Epoch) {
+		n.transfer.join(m)
+	}
+}
+
+// takes reports whether a block is wanted, and of this core's history.
+func (n *Node) takes(h stream.Header, epoch uint64) bool {
+	foreign := h.Number <= n.seq.Last().Number && h.Contradicts(n.seq.Last())
+	return n.wants(h.Number) && epoch == n.me.Epoch.Number && !n.undone(h) && !foreign
+}
+
+// join holds a piece until its block is whole.
+func (t *transfer) join(m BlockPiece) {
+	number := m.Whole.Header.Number
+	if _, held := t.early[number]; held {
+		return
+	}
+	j := t.dropPartial(number)
+	if j == nil || j.whole != m.Whole {
+		j = &joiner{whole: m.Whole, pieces: map[int][]byte{}}
+	}
+	if !j.add(m) {
+		t.partial[number], t.earlyBytes = j, t.earlyBytes+j.cost
+		t.makeRoom()
+		return
+	}
+	if block, ok := j.block(); ok {
+		t.keep(block)
+	}
+}
+
+// dropPartial returns what had come of a block, or nil.
+func (t *transfer) dropPartial(number uint64) *joiner {
+	j := t.partial[number]
+	if j != nil {
+		t.earlyBytes -= j.cost
+		delete(t.partial, number)
+	}
+	return j
 }
 
 // keep holds a block until its turn.
@@ -86,13 +141,24 @@ func (t *transfer) keep(block stream.Block) {
 	if _, held := t.early[block.Number]; held {
 		return
 	}
+	t.dropPartial(block.Number)
 	t.early[block.Number] = block
 	t.earlyBytes += blockCost(block)
-	for t.earlyBytes > maxEarlyBytes && len(t.early) > 1 {
-		latest := slices.Max(slices.Collect(maps.Keys(t.early)))
-		t.earlyBytes -= blockCost(t.early[latest])
-		delete(t.early, latest)
+	t.makeRoom()
+}
+
+// makeRoom drops the latest blocks while too much is held.
+func (t *transfer) makeRoom() {
+	for t.earlyBytes > maxEarlyBytes {
+		latest := slices.Max(t.held())
+		t.take(latest)
+		t.dropPartial(latest)
 	}
+}
+
+// held returns the numbers of the blocks of which anything is held.
+func (t *transfer) held() []uint64 {
+	return slices.AppendSeq(slices.Collect(maps.Keys(t.early)), maps.Keys(t.partial))
 }
 
 // take returns a block whose turn it is, if that has come.
@@ -125,9 +191,10 @@ func (n *Node) installBlocks() {
 		n.skipTo(block.LastSlot)
 		n.gossip.due = true // a near core may be waiting to fetch it from here
 	}
-	for number := range t.early {
+	for _, number := range t.held() {
 		if !n.wants(number) {
 			t.take(number)
+			t.dropPartial(number)
 		}
 	}
 }

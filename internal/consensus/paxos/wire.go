@@ -29,6 +29,7 @@ const (
 	kindDetour
 	kindAskAccepted
 	kindAccepted
+	kindBlockPiece
 )
 
 const (
@@ -70,13 +71,15 @@ func readFields(r *codec.Reader, kind byte) Message {
 	case kindFetchBlocks:
 		return FetchBlocks{
 			Cursor: r.Uint(), From: r.Uint(), EarlyBytes: r.Int(maxWindowBytes), WindowBytes: r.Int(maxWindowBytes),
-			Until: r.Uint(), Leap: r.Bool(), BytesPerSecond: r.Uint(),
+			Until: r.Uint(), Leap: r.Bool(), BytesPerSecond: r.Uint(), Pieces: r.Bool(),
 		}
 	case kindBlock:
 		return Block{
 			Block: stream.Block{Header: stream.ReadHeader(r)}, Epoch: r.Uint(), SentAt: readTime(r),
 			FlightBytes: r.Int(math.MaxInt32), Compressed: readCompressedFlag(r),
 		}
+	case kindBlockPiece:
+		return BlockPiece{Whole: readWhole(r), Offset: r.Int(stream.MaxBodyBytes), SentAt: readTime(r), FlightBytes: r.Int(math.MaxInt32)}
 	case kindBase:
 		return Base{
 			Header: stream.ReadHeader(r), Offset: r.Int(maxTableBytes), Total: r.Int(maxTableBytes), SentAt: readTime(r),
@@ -104,6 +107,9 @@ func withPayload(m Message, r *codec.Reader) Message {
 	case Block:
 		m.Body, m.Compressed = readPayload(r, m.Compressed)
 		m.Runs = compress.RunsOf(m.Compressed)
+		return m
+	case BlockPiece:
+		m.Piece = r.Rest()
 		return m
 	case Base:
 		m.Piece = r.Rest()
@@ -143,7 +149,8 @@ func (m Slots) Append(b []byte) []byte {
 func (m FetchBlocks) Append(b []byte) []byte {
 	return codec.AppendFields(append(b, kindFetchBlocks), func(b []byte) []byte {
 		b = appendUints(b, m.Cursor, m.From, uint64(m.EarlyBytes), uint64(m.WindowBytes), m.Until)
-		return codec.AppendUint(codec.AppendBool(b, m.Leap), m.BytesPerSecond)
+		b = codec.AppendUint(codec.AppendBool(b, m.Leap), m.BytesPerSecond)
+		return codec.AppendBool(b, m.Pieces)
 	})
 }
 
@@ -153,6 +160,23 @@ func (m Block) Append(b []byte) []byte {
 		b = codec.AppendUint(appendTimes(codec.AppendUint(m.Header.Append(b), m.Epoch), m.SentAt), m.FlightBytes)
 		return codec.AppendBool(b, m.Compressed != nil)
 	})
+}
+
+// Append implements Message.
+func (m BlockPiece) Append(b []byte) []byte {
+	return codec.AppendFields(append(b, kindBlockPiece), func(b []byte) []byte {
+		w := m.Whole
+		b = codec.AppendBool(codec.AppendUint(w.Header.Append(b), w.Epoch), w.Compressed)
+		b = appendUints(b, uint64(w.Bytes), uint64(w.BodyBytes), uint64(w.Sum), uint64(m.Offset))
+		return codec.AppendUint(appendTimes(b, m.SentAt), m.FlightBytes)
+	})
+}
+
+func readWhole(r *codec.Reader) Whole {
+	return Whole{
+		Header: stream.ReadHeader(r), Epoch: r.Uint(), Compressed: r.Bool(),
+		Bytes: r.Int(stream.MaxBodyBytes), BodyBytes: r.Int(stream.MaxBodyBytes), Sum: uint32(r.Uint()),
+	}
 }
 
 // Append implements Message.

@@ -2,14 +2,13 @@ package core_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"strings"
 	"testing"
 	"time"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -43,6 +42,7 @@ func TestCommitsDoNotWaitBehindALateCoresLargeBlocks(t *testing.T) {
 		c.stop(2)
 		c.submit(client, 40, 1_000_000)
 		time.Sleep(stream.DeliveryDeadline / 2)
+		returned := time.Now()
 		c.start(2)
 		c.stop(1)
 		c.submit(client, 1, 1) // This one may wait for an election too.
@@ -53,10 +53,14 @@ func TestCommitsDoNotWaitBehindALateCoresLargeBlocks(t *testing.T) {
 			c.submit(client, 1, 1000)
 			longest = max(longest, time.Since(sent))
 		}
-		var late error
 		if longest > time.Second {
-			late = fmt.Errorf("a commit waited for %v", longest)
+			t.Errorf("a commit waited for %v", longest)
 		}
-		knownbug.Sometimes(t, "Commits are slow while a core that they need fetches large blocks", late)
+
+		const oneCopy = 20 * time.Second
+		c.await(2, "it is level", func(s *v1.NodeStatus) bool { return s.GetLastIndex() >= uint64(len(c.committed)) })
+		if took := time.Since(returned); took > oneCopy*13/10 {
+			t.Errorf("it was level after %v, where one copy takes %v", took, oneCopy)
+		}
 	})
 }

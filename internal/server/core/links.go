@@ -158,6 +158,8 @@ func (p *peer) connFor(s paxos.Send) (via *socket, conn *transport.Conn) {
 		number = m.ID.Seq
 	case paxos.Block:
 		number = m.Number
+	case paxos.BlockPiece:
+		number = m.Whole.Header.Number + uint64(m.Offset/len(m.Piece))
 	}
 	width := uint64(p.inUse.Load())
 	if s.Again {

@@ -29,12 +29,18 @@ func (s *Steward) recordSpares(ctx context.Context) {
 		case s.Tasks.Now().Sub(idleAt) > changePatience && !slices.Contains(list.Unrecorded, s.Keeper.Self.Core):
 			err = s.recordAsConfigured(ctx, list)
 		}
-		_, overtaken := errors.AsType[*metadata.RefusedError](err)
-		if err != nil && !overtaken && ctx.Err() == nil && err.Error() != logged {
+		if isLasting(err) && ctx.Err() == nil && err.Error() != logged {
 			logged = err.Error()
 			s.Logger.Warn("cannot put a spare's address in the list of cores, so clients do not learn it", "error", err)
 		}
 	}
+}
+
+// isLasting reports whether a failure to record a spare will come again. A refusal means that another change came
+// first. A verdict that this core has missed may well have been a yes. Either way, the next look at the list tells.
+func isLasting(err error) bool {
+	_, overtaken := errors.AsType[*metadata.RefusedError](err)
+	return err != nil && !overtaken && !errors.Is(err, metadata.ErrUnknown)
 }
 
 // recordAddresses proposes a list as this core sees it. Like any first change, that needs the cores configured alike.

@@ -85,7 +85,7 @@ func (p *process) withheld(m paxos.Message) bool {
 		return false
 	}
 	switch me := p.node.View().Me(); m := m.(type) {
-	case paxos.Block, paxos.Base:
+	case paxos.Block, paxos.BlockPiece, paxos.Base:
 		return true
 	case paxos.Slots:
 		return !me.Gapped() || m.Values[0].Slot <= me.Passed
