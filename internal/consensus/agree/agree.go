@@ -30,6 +30,7 @@ type Tuner struct {
 	commit *estimate.Window
 	trail  *estimate.Window
 	sync   *estimate.Window
+	wake   *estimate.Window
 	// applied is the rate of this core's own batches, and foreign that of all
 	// others, in bytes.
 	applied, foreign estimate.Rate
@@ -61,7 +62,7 @@ func New() *Tuner {
 	t := &Tuner{
 		commit: estimate.NewWindow(manySamples), trail: estimate.NewWindow(manySamples), sync: estimate.NewWindow(fewSamples),
 		applied: estimate.Rate{Memory: stream.DeliveryDeadline}, foreign: estimate.Rate{Memory: stream.DeliveryDeadline}, beat: minBeat,
-		yield: newYield(),
+		wake: estimate.NewWindow(manySamples), yield: newYield(),
 	}
 	for c := range t.links {
 		t.links[c] = link{
@@ -112,6 +113,8 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 		t.foreign.Add(v.Now, float64(s.Bytes))
 	case paxos.Sync:
 		t.sync.Add(s.Time)
+	case paxos.Wake:
+		t.wake.Add(s.Time)
 	}
 }
 
@@ -205,8 +208,8 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.missed = v.Missed().Has(v.Self)
 	plan.Pass, plan.Opinion.Ahead = u.votePastGap(v)
 	plan.Opinion.Late, plan.Opinion.Parent = u.late, paxos.Only(u.parent)&v.Others()
-	leastWindow := u.leastWindow(v, t.links[u.parent].roundTrips.Quantile(0))
-	plan.WindowBytes, plan.FeedRate = max(u.window.Bytes(), leastWindow), t.feedRate(v, leastWindow)
+	floor := leastWindow(t.wake)
+	plan.WindowBytes, plan.FeedRate = max(u.window.Bytes(), floor), t.feedRate(v, floor)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/tidewater/internal/base/estimate"
 	"tidewater.example/tidewater/internal/base/flow"
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
@@ -33,6 +34,8 @@ const (
 	leastGap = outage
 	// The pause before its first such vote leaves a backlog of commands. Its cursor idles for this long, and leaves them the link.
 	idleFor = outage
+	// A core that often wakes later than this is short of processors. Timers alone are up to a millisecond late.
+	busyWake = negligible / 2
 )
 
 // catchUp decides when a core is late, and whose blocks it then takes in place of
@@ -97,14 +100,13 @@ func (u *catchUp) arrived(now time.Duration, payload paxos.Sample, queue, roundT
 	u.window.Acked(now, s, aim)
 }
 
-// leastWindow returns the window below which no queue takes a cursor. Delays have other causes too, such as busy
-// processors at either end or in between, and a window that went by those would shrink until the core gained nothing.
-// So the cursor keeps most of what its link has been seen to carry beyond the live stream's copies. In
-// case the link has narrowed since, that is never more than any cursor begins with.
-func (u *catchUp) leastWindow(v *paxos.View, roundTrip time.Duration) int {
-	const liveCopies, share = 3, 0.75
-	spare := u.pace.best - liveCopies*u.pace.streamRate(v.Now, v.Peers[u.parent].LastBlock)
-	return min(int(share*max(spare, 0)*(roundTrip+u.window.Standing()).Seconds()), firstWindowBytes)
+// leastWindow returns the window below which no queue takes a cursor, given how late this core wakes. Waits for a
+// processor pass for a queue. But no smaller window shortens them, so it would shrink until the core gained nothing.
+func leastWindow(wake *estimate.Window) int {
+	if wake.Quantile(0.95) > busyWake {
+		return firstWindowBytes
+	}
+	return 0
 }
 
 // firstWindow returns the window to start with. It is there to leave room for the live
@@ -215,7 +217,7 @@ func (u *catchUp) choose(v *paxos.View, w *ways, cost func(record.Core) time.Dur
 	}
 	p, trips := &v.Peers[u.parent], &me.Opinion.RoundTrip
 	useless := u.failed.Has(u.parent) || descends(v, u.parent) || p.Opinion.Late && p.Opinion.Parent == 0 && !candidates.Has(u.parent)
-	nearer := best != v.Self && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
+	nearer := best != v.Self && !u.midBlock && trips[best] > 0 && 2*trips[best]+negligible < trips[u.parent]
 	// A full link can silence a parent for this core, but hardly for the next one too.
 	dead := !w.alive.Has(u.parent) && best != v.Self && v.Peers[best].Opinion.Gone.Has(u.parent)
 	if (useless || nearer || dead) && best != u.parent {

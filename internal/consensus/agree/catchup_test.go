@@ -238,27 +238,19 @@ func TestAParentIsKeptWhileTheNextBlockComesInPieces(t *testing.T) {
 	}
 }
 
-func TestADelayLeavesACursorWhatItsLinkHasCarriedBeyondTheStream(t *testing.T) {
-	const blockBytes, blockEvery = 10_000, 5 * ms
-	for streamEvery, keeps := range map[int]bool{10: true, 3: false} { // in the cursor's blocks
+func TestWaitsForAProcessorDoNotCloseTheWindow(t *testing.T) {
+	for lateBy, keeps := range map[time.Duration]bool{ms: false, 10 * ms: true} {
 		s := behind(5, west)
-		parent := s.plan.Opinion.Parent.First()
-		for i := range 800 {
-			var delay time.Duration
-			if i > 400 {
-				delay = 100 * ms
-			}
-			if i%streamEvery == 0 {
-				s.view.Peers[parent].LastBlock++
-			}
+		parent, first := s.plan.Opinion.Parent.First(), s.plan.WindowBytes
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
+		for range 10 {
 			s.view.Me().LastBlock++
-			s.Observe(&s.view, paxos.Sample{
-				Kind: paxos.Transit, Peer: parent, Time: delay, Bytes: blockBytes, WireBytes: blockBytes, FlightBytes: min(s.plan.WindowBytes+1, 1<<20),
-			})
-			s.run(blockEvery, nil)
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Wake, Time: lateBy})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: 100 * ms, FlightBytes: s.plan.WindowBytes})
+			s.run(100*ms, nil)
 		}
-		if s.plan.WindowBytes > 10*blockBytes != keeps || s.plan.WindowBytes > 256<<10 {
-			t.Errorf("on a link that has carried %d streams, the window is %d", streamEvery, s.plan.WindowBytes)
+		if s.plan.WindowBytes >= first != keeps {
+			t.Errorf("in a core that wakes %v late, the window went from %d to %d", lateBy, first, s.plan.WindowBytes)
 		}
 	}
 }

@@ -98,9 +98,6 @@ type feedPace struct {
 	limit float64
 	// carried measures the bytes that come.
 	carried estimate.Rate
-	// onWire measures what they take on the link, over a longer time. best is its highest.
-	onWire estimate.Rate
-	best   float64
 	// The parent had firstHead blocks at since. So many blocks, messages and bytes have come from it.
 	since                   time.Duration
 	firstHead               uint64
@@ -111,9 +108,6 @@ func (p *feedPace) arrived(now time.Duration, s paxos.Sample, roundTrip time.Dur
 	bytes := s.Bytes
 	p.carried.Memory = cutTrips * max(roundTrip, negligible)
 	p.carried.Add(now, float64(bytes))
-	p.onWire.Memory = outage
-	p.onWire.Add(now, float64(s.WireBytes))
-	p.best = max(p.best, p.onWire.PerSecond(now))
 	p.messages, p.bytes = p.messages+1, p.bytes+float64(bytes)
 	if !s.Later {
 		p.blocks++
@@ -132,7 +126,7 @@ func (p *feedPace) streamRate(now time.Duration, head uint64) float64 {
 }
 
 // feedRate returns Plan.FeedRate, given the least window.
-func (t *Tuner) feedRate(v *paxos.View, leastWindow int) uint64 {
+func (t *Tuner) feedRate(v *paxos.View, floor int) uint64 {
 	u := &t.catchUp
 	trip := t.links[u.parent].roundTrips.Quantile(0)
 	if trip <= negligible {
@@ -147,5 +141,5 @@ func (t *Tuner) feedRate(v *paxos.View, leastWindow int) uint64 {
 		bytes = min(bytes, p.limit)
 	}
 	// A window holds two messages of any size.
-	return uint64(max(bytes, float64(leastWindow), 2*p.bytes/max(p.messages, 1)) / trip.Seconds())
+	return uint64(max(bytes, float64(floor), 2*p.bytes/max(p.messages, 1)) / trip.Seconds())
 }

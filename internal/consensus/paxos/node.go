@@ -114,6 +114,7 @@ type Node struct {
 	now    time.Duration
 	awake  estimate.Awake
 	planAt time.Duration // when the next plan is due
+	wakeAt time.Duration // the last Effects.WakeAt
 	out    Effects
 
 	founding founding
@@ -146,7 +147,7 @@ type Node struct {
 
 // New returns a Node. Call Poll next.
 func New(now time.Duration, cfg Config) *Node {
-	n := &Node{policy: cfg.Policy, seq: cfg.Sequencer, now: now, planAt: now}
+	n := &Node{policy: cfg.Policy, seq: cfg.Sequencer, now: now, planAt: now, wakeAt: now}
 	n.view = View{Self: cfg.Self}
 	n.me = n.view.Me()
 	voter, applied := cfg.State.Voter, n.seq.Last().LastSlot
@@ -249,6 +250,9 @@ func (n *Node) Receive(now time.Duration, from record.Core, m Message) {
 // handed in had reached this process, or a lease could be dated before its request.
 func (n *Node) Poll(now time.Duration) Effects {
 	n.setTime(now)
+	if now >= n.wakeAt {
+		n.observe(Sample{Kind: Wake, Time: now - n.wakeAt})
+	}
 	if n.replaced {
 		return Effects{Err: ErrReplaced}
 	}
@@ -277,7 +281,7 @@ func (n *Node) Poll(now time.Duration) Effects {
 
 func (n *Node) takeEffects() Effects {
 	out := n.out
-	n.out = Effects{}
+	n.out, n.wakeAt = Effects{}, out.WakeAt
 	if n.Ended() {
 		out.Sends, out.Serves = nil, nil
 	}

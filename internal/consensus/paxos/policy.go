@@ -187,6 +187,8 @@ const (
 	StatusTransit
 	// Sync is the time that a vote or a promise took to reach the disk.
 	Sync
+	// Wake is how long after Effects.WakeAt the next Poll came, if none came before.
+	Wake
 )
 
 // Sample is one measurement.
@@ -198,8 +200,6 @@ type Sample struct {
 	// FlightBytes is that of a Block or a BlockPiece in Transit. Batch says that it is a Batch, which moves no cursor.
 	FlightBytes int
 	Batch       bool
-	// WireBytes is what it took on the link, if it has FlightBytes.
-	WireBytes int
 	// Later says that it is a BlockPiece but the first, and InTurn that it is one of the next block to install.
 	Later, InTurn bool
 	// Trip is the round trip that a status in StatusTransit has ended, or 0.

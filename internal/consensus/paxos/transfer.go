@@ -77,10 +77,7 @@ func (n *Node) wants(number uint64) bool {
 func blockCost(b stream.Block) int { return len(b.Body) + recordCostBytes }
 
 func (n *Node) receiveBlock(from record.Core, m Block) {
-	n.observe(Sample{
-		Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes,
-		WireBytes: len(asSent(m.Body, m.Compressed)),
-	})
+	n.observe(Sample{Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: len(m.Body), FlightBytes: m.FlightBytes})
 	if n.takes(m.Header, m.Epoch) {
 		n.transfer.keep(m.Block)
 	}
@@ -93,7 +90,7 @@ func (n *Node) receivePiece(from record.Core, m BlockPiece) {
 	header := m.Whole.Header
 	n.observe(Sample{
 		Kind: Transit, Peer: from, Time: n.view.Now - m.SentAt, Bytes: m.cost(), FlightBytes: m.FlightBytes,
-		WireBytes: len(m.Piece), Later: m.Offset > 0, InTurn: header.Number == n.seq.Last().Number+1,
+		Later: m.Offset > 0, InTurn: header.Number == n.seq.Last().Number+1,
 	})
 	if n.transfer.parent.Has(from) && n.takes(header, m.Whole.Epoch) {
 		n.transfer.join(m)

@@ -265,6 +265,9 @@ func (p *process) poll() {
 		p.stops(effects.Err)
 		return
 	}
+	if n := effects.Nominated; n.Reason != "" {
+		w.tracef("core %d asks core %d to lead, since %s", p.id, n.Successor, n.Reason)
+	}
 	p.noteStanding()
 	p.noteMended()
 	effects.Outcomes = p.search(p.takeStamps(effects.Outcomes))
