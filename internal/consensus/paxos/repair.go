@@ -11,8 +11,8 @@ import (
 const (
 	// A core is after about maxWantBytes at one time at most, in so many batches.
 	maxWantBytes, minWants, maxWants = 4 << 20, 8, 2048
-	// maxAheadWantBytes takes its place for votes past a gap. A core that begins those lacks all that
-	// the others have open, and commits wait a round trip more for each further portion.
+	// maxAheadWantBytes takes its place for new batches, in a core that votes past a gap. At first that lacks
+	// all that the others have open, and commits wait a round trip more for each further portion.
 	maxAheadWantBytes = 2 * maxOpenBytes
 	// maxFetchSlots bounds the slots that it looks through for them, or sends in
 	// one answer.
@@ -28,7 +28,7 @@ type repair struct {
 	// missing is this Poll's list, and round its number.
 	missing []*want
 	round   uint64
-	// wantBytes bounds that list.
+	// wantBytes is how far that list may grow by the kind of batch that is being looked for.
 	wantBytes int
 	// sources are the cores that it can ask.
 	sources Set
@@ -61,26 +61,27 @@ func (n *Node) pullMissing() {
 	r := &n.repair
 	r.round, r.missing, r.sources = r.round+1, r.missing[:0], n.reachable()
 	usualBytes := min(cmp.Or(n.plan.WantBytes, maxWantBytes), maxWantBytes)
-	r.wantBytes = usualBytes
+	newBytes := usualBytes
 	if n.me.Opinion.Ahead {
-		r.wantBytes = maxAheadWantBytes
+		newBytes = maxAheadWantBytes
 	}
+	r.wantBytes = newBytes
 	if n.me.Gapped() && (n.me.Opinion.Ahead || !n.Transferring()) {
 		n.pullSlots(&r.pastGap, n.me.Passed+1, n.votedTo())
 		n.missSlotBatches(n.votedTo() + 1)
-	}
-	if n.me.Opinion.Ahead {
-		n.missOriginBatches()
 	}
 	r.wantBytes = usualBytes
 	switch {
 	case !n.Transferring():
 		n.missAfter(n.me.Applied)
-		n.missOriginBatches()
 	case !n.view.Deciding():
 		// The stream stands still, perhaps for want of this core. What no block has
 		// yet is fetched meanwhile, since that takes two round trips of its own.
 		n.missAfter(max(n.progress, n.me.Applied+tailSlots) - tailSlots)
+	}
+	r.wantBytes = newBytes
+	if n.me.Opinion.Ahead || !n.Transferring() {
+		n.missOriginBatches()
 	}
 	if len(r.wants) > len(r.missing) {
 		maps.DeleteFunc(r.wants, func(_ record.BatchID, w *want) bool { return w.round != r.round })
