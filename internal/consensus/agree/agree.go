@@ -205,11 +205,10 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.judge(v, trip, queue, t.refill.owed)
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
-	u.missed = v.Missed().Has(v.Self)
+	u.missed, u.hostWait = v.Missed().Has(v.Self), waitForHosts(t.wake)
 	plan.Pass, plan.Opinion.Ahead = u.votePastGap(v)
-	plan.Opinion.Late, plan.Opinion.Parent = u.late, paxos.Only(u.parent)&v.Others()
-	floor := leastWindow(t.wake)
-	plan.WindowBytes, plan.FeedRate = max(u.window.Bytes(), floor), t.feedRate(v, floor)
+	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
+	plan.FeedRate = t.feedRate(v)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {

@@ -61,7 +61,9 @@ type catchUp struct {
 	parent record.Core
 	window flow.Window
 	filled bool
-	pace   feedPace
+	// hostWait is the part of a block's delay that is put down to busy processors.
+	hostWait time.Duration
+	pace     feedPace
 	// progressAt is when the parent was chosen or sent a piece of a checkpoint or of the next block, or lastBlock rose.
 	progressAt time.Duration
 	lastBlock  uint64
@@ -89,7 +91,7 @@ func (u *catchUp) arrived(now time.Duration, payload paxos.Sample, queue, roundT
 	}
 	u.pace.arrived(now, payload, roundTrip)
 	// A block is not in its own way, however long it takes on a slow link.
-	s.Queue = max(s.Queue-s.RoundTrip*time.Duration(payload.Bytes)/time.Duration(s.FlightBytes), 0)
+	s.Queue = max(s.Queue-s.RoundTrip*time.Duration(payload.Bytes)/time.Duration(s.FlightBytes)-u.hostWait, 0)
 	aim := cursorQueue
 	if u.missed && !u.ahead {
 		aim = missedQueue
@@ -100,13 +102,10 @@ func (u *catchUp) arrived(now time.Duration, payload paxos.Sample, queue, roundT
 	u.window.Acked(now, s, aim)
 }
 
-// leastWindow returns the window below which no queue takes a cursor, given how late this core wakes. Waits for a
-// processor pass for a queue. But no smaller window shortens them, so it would shrink until the core gained nothing.
-func leastWindow(wake *estimate.Window) int {
-	if wake.Quantile(0.95) > busyWake {
-		return firstWindowBytes
-	}
-	return 0
+// waitForHosts returns how long a block may wait for processors, going by how late this core wakes. That passes
+// for a queue. But no smaller window shortens it, so the window would shrink until the core gained nothing.
+func waitForHosts(wake *estimate.Window) time.Duration {
+	return min(2*wakeUps*max(wake.Quantile(0.95)-busyWake, 0), outage)
 }
 
 // firstWindow returns the window to start with. It is there to leave room for the live

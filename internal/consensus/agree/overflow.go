@@ -125,15 +125,16 @@ func (p *feedPace) streamRate(now time.Duration, head uint64) float64 {
 	return float64(head-p.firstHead) * p.bytes / p.blocks / max(now-p.since, standsFor).Seconds()
 }
 
-// feedRate returns Plan.FeedRate, given the least window.
-func (t *Tuner) feedRate(v *paxos.View, floor int) uint64 {
+// feedRate returns Plan.FeedRate.
+func (t *Tuner) feedRate(v *paxos.View) uint64 {
 	u := &t.catchUp
 	trip := t.links[u.parent].roundTrips.Quantile(0)
 	if trip <= negligible {
 		return 0
 	}
 	p, bytes := &u.pace, float64(u.window.Bytes())
-	if t.comeback.cut && p.blocks > 0 {
+	// Busy processors too can make a status a round trip late.
+	if t.comeback.cut && p.blocks > 0 && u.hostWait < trip {
 		p.limit = yieldTo * min(p.carried.PerSecond(v.Now)*trip.Seconds(), cmp.Or(p.limit, bytes))
 	}
 	if p.limit > 0 {
@@ -141,5 +142,5 @@ func (t *Tuner) feedRate(v *paxos.View, floor int) uint64 {
 		bytes = min(bytes, p.limit)
 	}
 	// A window holds two messages of any size.
-	return uint64(max(bytes, float64(floor), 2*p.bytes/max(p.messages, 1)) / trip.Seconds())
+	return uint64(max(bytes, 2*p.bytes/max(p.messages, 1)) / trip.Seconds())
 }
