@@ -159,7 +159,19 @@ func (r *Registry) register(ctx context.Context, id string) error {
 func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, error) {
 	registered, err := r.Cluster.Archives(ctx)
 	own, _ := r.find(id, registered)
-	return archive.Standing{Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own)}, err
+	return archive.Standing{
+		Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own),
+		HasToken: own.GetHasToken(), Token: own.GetToken(), Replace: r.Replace,
+	}, err
+}
+
+// PassToken implements archive.Registry.
+func (r *Registry) PassToken(ctx context.Context, id, from, to string) error {
+	response, err := call(ctx, r.Cluster, patience, &v1.PassTokenRequest{Id: id, From: from, To: to}, service.PassToken)
+	if err == nil && !response.GetPassed() {
+		return archive.ErrTokenPassed
+	}
+	return err
 }
 
 func questionFor(a *v1.Archive) metadata.Question {
@@ -275,7 +287,7 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 	shared := max(found, epoch.FirstIndex) // Earlier epochs have what was restored.
 	if reach := min(h.End.NextIndex, shared); reach < claimed {
 		return fmt.Errorf("%s has the cores' commands up to %d, but the archive %s had the commands up to %d. If it was put "+
-			"back to an earlier copy, run 'tidewater archive --register %[3]s'", store, reach-1, registered[i].GetName(), claimed-1)
+			"back to an earlier copy, run 'tidewater archive --register %[3]s --replace'", store, reach-1, registered[i].GetName(), claimed-1)
 	}
 	return h.Trust(ctx, c.credentials)
 }
