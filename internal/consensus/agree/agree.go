@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/estimate"
-	"tidewater.example/tidewater/internal/base/flow"
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -31,6 +30,7 @@ type Tuner struct {
 	commit *estimate.Window
 	trail  *estimate.Window
 	sync   *estimate.Window
+	wake   *estimate.Window
 	// applied is the rate of this core's own batches, and foreign that of all
 	// others, in bytes.
 	applied, foreign estimate.Rate
@@ -62,7 +62,7 @@ func New() *Tuner {
 	t := &Tuner{
 		commit: estimate.NewWindow(manySamples), trail: estimate.NewWindow(manySamples), sync: estimate.NewWindow(fewSamples),
 		applied: estimate.Rate{Memory: stream.DeliveryDeadline}, foreign: estimate.Rate{Memory: stream.DeliveryDeadline}, beat: minBeat,
-		yield: newYield(),
+		wake: estimate.NewWindow(manySamples), yield: newYield(),
 	}
 	for c := range t.links {
 		t.links[c] = link{
@@ -81,8 +81,11 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	switch s.Kind {
 	case paxos.Transit:
 		queue, ok := t.inlets[s.Peer].arrived(v, s)
+		if s.InTurn && v.Me().Opinion.Parent.Has(s.Peer) {
+			t.catchUp.progressAt, t.catchUp.midBlock = v.Now, true
+		}
 		if ok && !s.Batch && v.Me().Opinion.Parent.Has(s.Peer) {
-			t.catchUp.arrived(v.Now, s.Bytes, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
+			t.catchUp.arrived(v.Now, s, queue, t.links[s.Peer].roundTrips.Quantile(0))
 		}
 	case paxos.StatusTransit:
 		l := &t.inlets[s.Peer]
@@ -111,6 +114,8 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 		t.foreign.Add(v.Now, float64(s.Bytes))
 	case paxos.Sync:
 		t.sync.Add(s.Time)
+	case paxos.Wake:
+		t.wake.Add(s.Time)
 	}
 }
 
@@ -202,9 +207,10 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.judge(v, trip, queue, t.refill.owed)
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
-	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
-	plan.FeedRate, u.missed = t.feedRate(v), v.Missed().Has(v.Self)
+	u.missed, u.hostWait = v.Missed().Has(v.Self), waitForHosts(t.wake)
 	plan.Pass, plan.Opinion.Ahead = u.votePastGap(v)
+	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
+	plan.FeedRate = t.feedRate(v)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {

@@ -221,3 +221,57 @@ func TestALagThatLiesWithTheParentIsMadeUpBySlots(t *testing.T) {
 		}
 	}
 }
+
+func TestAParentIsKeptWhileTheNextBlockComesInPieces(t *testing.T) {
+	for inTurn, kept := range map[bool]bool{true: true, false: false} {
+		s := behind(5, west)
+		parent, left := s.plan.Opinion.Parent, false
+		for range 50 {
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent.First(), Bytes: 32 << 10, FlightBytes: 64 << 10, InTurn: inTurn})
+			s.view.Lag += 200 * ms
+			s.run(200*ms, nil)
+			left = left || s.plan.Opinion.Parent != parent
+		}
+		if left == kept {
+			t.Errorf("with pieces that are in turn: %v, it has left its parent: %v", inTurn, left)
+		}
+	}
+}
+
+func TestWaitsForAProcessorDoNotCloseTheWindow(t *testing.T) {
+	for lateBy, keeps := range map[time.Duration]bool{ms: false, 10 * ms: true} {
+		s := behind(5, west)
+		parent, first := s.plan.Opinion.Parent.First(), s.plan.WindowBytes
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
+		for range 10 {
+			s.view.Me().LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Wake, Time: lateBy})
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: 100 * ms, FlightBytes: s.plan.WindowBytes})
+			s.run(100*ms, nil)
+		}
+		if s.plan.WindowBytes >= first != keeps {
+			t.Errorf("in a core that wakes %v late, the window went from %d to %d", lateBy, first, s.plan.WindowBytes)
+		}
+	}
+}
+
+func TestTheCursorOfACoreThatVotesPastAGapGivesWay(t *testing.T) {
+	s := behindAStream(5, east|west, 40e6)
+	parent := s.plan.Opinion.Parent.First()
+	s.view.Me().Passed = 10_000
+	s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
+	after := func(blocks int, queue time.Duration) int {
+		for range blocks {
+			s.view.Me().LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: queue, FlightBytes: max(s.plan.WindowBytes, 100_000)})
+			s.run(100*ms, nil)
+		}
+		return s.plan.WindowBytes
+	}
+	if idle := after(4, 0); idle > 1 || !s.plan.Opinion.Ahead {
+		t.Errorf("while the clients' backlog crosses, the window is %d: %+v", idle, s.plan.Opinion)
+	}
+	if wide, narrow := after(5, 0), after(5, 20*ms); wide < 1<<20 || narrow >= wide {
+		t.Errorf("the window is %d on an empty link, and %d behind gossip's queue", wide, narrow)
+	}
+}
