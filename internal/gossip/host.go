@@ -92,10 +92,10 @@ func (m *Machine) StallBytes() int {
 	return int(min(m.StreamRate*Stall(m.hostDelay()).Seconds(), MaxUnackedBytes))
 }
 
-// allAreShort reports that the node is short of time right now, and so are over three in four of the receivers around it.
+// allAreShort reports that the node is short of time, and so are over three in four of the receivers around it.
 // Children that moved would then find no better parent, and each move costs time that nobody has.
 func (m *Machine) allAreShort() bool {
-	if !m.host.busy {
+	if !m.ShortOfTime {
 		return false
 	}
 	all, short := 0, 0

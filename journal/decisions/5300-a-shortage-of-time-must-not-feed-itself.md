@@ -37,7 +37,7 @@ Simulated p99 in ms. "All" is `stalling-hosts.yaml`, and "some" the same with 30
 | Shares by steadiness | 248 to 590 | 132 to 194; duplicates from 3.4% to 0.6% |
 
 Staying calm halved the moves of a simulated fleet that lacks a fifth of the time (33 to 16 a node and minute), and took its
-duplicates from 1.7% to 0.7%. That was before the rule came to need a host that is short right now.
+duplicates from 1.7% to 0.7%.
 
 Real runs of commit f472ffa2 against 8af4ba74, in turn. Each scenario had eight of 32 virtual processors, of which 0 to 11% were stolen.
 
