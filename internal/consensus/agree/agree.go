@@ -205,8 +205,12 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.judge(v, trip, queue, t.refill.owed)
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
-	u.missed, u.hostWait = v.Missed().Has(v.Self), waitForHosts(t.wake)
+	u.missed = v.Missed().Has(v.Self)
 	plan.Pass, plan.Opinion.Ahead = u.votePastGap(v)
+	u.hostWait = 0
+	if !u.ahead { // or else commits need the link and the processors more
+		u.hostWait = waitForHosts(v, w, t.wake)
+	}
 	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
 	plan.FeedRate = t.feedRate(v)
 }

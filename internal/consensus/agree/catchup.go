@@ -104,8 +104,16 @@ func (u *catchUp) arrived(now time.Duration, payload paxos.Sample, queue, roundT
 
 // waitForHosts returns how long a block may wait for processors, going by how late this core wakes. That passes
 // for a queue. But no smaller window shortens it, so the window would shrink until the core gained nothing.
-func waitForHosts(wake *estimate.Window) time.Duration {
-	return min(2*wakeUps*max(wake.Quantile(0.95)-busyWake, 0), outage)
+//
+// Too much would let a real queue grow. The round trip to any core has such waits too, and so bounds them.
+func waitForHosts(v *paxos.View, w *ways, wake *estimate.Window) time.Duration {
+	wait := min(2*wakeUps*max(wake.Quantile(0.95)-busyWake, 0), outage)
+	for c := range (w.alive & v.Others()).All() {
+		if trip := v.Me().Opinion.RoundTrip[c]; trip > 0 {
+			wait = min(wait, 2*trip)
+		}
+	}
+	return wait
 }
 
 // firstWindow returns the window to start with. It is there to leave room for the live

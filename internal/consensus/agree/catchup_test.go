@@ -238,19 +238,31 @@ func TestAParentIsKeptWhileTheNextBlockComesInPieces(t *testing.T) {
 	}
 }
 
-func TestWaitsForAProcessorDoNotCloseTheWindow(t *testing.T) {
-	for lateBy, keeps := range map[time.Duration]bool{ms: false, 10 * ms: true} {
-		s := behind(5, west)
-		parent, first := s.plan.Opinion.Parent.First(), s.plan.WindowBytes
+func TestOnlyWaitsForAProcessorLeaveTheWindowOpen(t *testing.T) {
+	for name, c := range map[string]struct {
+		lateBy time.Duration
+		// scale lengthens the round trips. That to the nearest core is otherwise 2 ms.
+		scale float64
+		keeps bool
+	}{
+		"it wakes on time":               {ms, 30, false},
+		"it wakes late, and all is slow": {10 * ms, 30, true},
+		"the next core answers at once":  {10 * ms, 1, false},
+	} {
+		s := behind(6, west)
+		s.scale = c.scale
+		parent := s.plan.Opinion.Parent.First()
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Wake, Time: c.lateBy})
 		s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
-		for range 10 {
+		const flight = 100_000
+		for range 40 {
 			s.view.Me().LastBlock++
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.Wake, Time: lateBy})
-			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: 100 * ms, FlightBytes: s.plan.WindowBytes})
+			s.view.Peers[parent].LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: 100 * ms, FlightBytes: flight})
 			s.run(100*ms, nil)
 		}
-		if s.plan.WindowBytes >= first != keeps {
-			t.Errorf("in a core that wakes %v late, the window went from %d to %d", lateBy, first, s.plan.WindowBytes)
+		if s.plan.WindowBytes >= flight != c.keeps || !s.plan.Opinion.Parent.Has(parent) {
+			t.Errorf("%s: the window is %d, under %07b", name, s.plan.WindowBytes, s.plan.Opinion.Parent)
 		}
 	}
 }
