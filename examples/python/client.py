@@ -1,13 +1,14 @@
 """A Tidewater client on grpcio, for Python 3.10 or later. README.md says how to generate tidewater.v1."""
 
 import secrets
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import grpc
 from tidewater.v1 import current_pb2, submit_pb2, subscribe_pb2
@@ -19,6 +20,8 @@ T = TypeVar("T")
 
 CALL_SECONDS = 5
 RETRY_SECONDS = 60
+# After this long without word, a node is asked whether it lives.
+CHECK_SECONDS = 0.6
 MAX_COMMAND_BYTES = 1 << 20
 # After these codes, the same call to the next node may succeed.
 PASSING = {
@@ -57,6 +60,13 @@ class Present:
         return self.epoch if at.epoch > self.last_epoch else self.last_epoch
 
 
+class Hung(grpc.RpcError):  # type: ignore[misc]
+    """A call was given up, since its node answers nothing."""
+
+    def code(self) -> grpc.StatusCode:
+        return grpc.StatusCode.UNAVAILABLE
+
+
 class Nodes:
     """Nodes that stand in for each other. The one that works is kept in front. It is for one thread."""
 
@@ -67,17 +77,48 @@ class Nodes:
             ("grpc.ssl_target_name_override", server_name),
             ("grpc.enable_http_proxy", 0),
             ("grpc.max_reconnect_backoff_ms", 1000),
-            # Pings end a subscription to a node that hangs.
+            # Pings end a connection that has died. On a thin line, their answers wait behind large commands.
             ("grpc.keepalive_time_ms", 2000),
-            ("grpc.keepalive_timeout_ms", 1000 * CALL_SECONDS),
-            ("grpc.http2.ping_timeout_ms", 1000 * CALL_SECONDS),
+            ("grpc.keepalive_timeout_ms", 30_000),
+            ("grpc.http2.ping_timeout_ms", 30_000),
             ("grpc.http2.max_pings_without_data", 0),
         ]
         self.channels = deque(grpc.secure_channel(address, tls, options) for address in addresses)
+        # A second connection to each node tells one that hangs from a call that is slow.
+        options.append(("grpc.use_local_subchannel_pool", 1))
+        self._spares = {node: grpc.secure_channel(address, tls, options) for node, address in zip(self.channels, addresses)}
+        self._failures, self._heard_at = 0, 0.0
 
     def move_on(self) -> None:
         self.channels.rotate(-1)
+        self._failures += 1
         time.sleep(0.1)
+
+    def hear(self) -> None:
+        self._failures, self._heard_at = 0, time.monotonic()
+
+    def watch(self, node: grpc.Channel, call: Any) -> None:
+        """Returns when a call has ended. It cancels the call if its node hangs, and there is another."""
+        # Once all have failed, the fault may be this end's own line, so each round has twice the patience.
+        patience = 2 ** min(self._failures // len(self.channels), 4)
+        check = self._spares[node].unary_unary("/grpc.health.v1.Health/Check")
+        ended = threading.Event()
+        call.add_done_callback(lambda _: ended.set())
+        began = time.monotonic()
+        while not ended.wait(CHECK_SECONDS / 3):
+            if len(self.channels) > 1 and time.monotonic() - max(began, self._heard_at) > CHECK_SECONDS:
+                if check.future(b"", patience).code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                    call.cancel()
+                began = time.monotonic()
+
+    def result(self, call: Any) -> Any:
+        """Waits for the future of a call to the node in front."""
+        self.watch(self.channels[0], call)
+        if call.cancelled():
+            raise Hung()
+        response = call.result()
+        self.hear()
+        return response
 
     def call(self, attempt: Callable[[grpc.Channel], T]) -> T:
         """Tries the nodes in turn, for up to RETRY_SECONDS."""
@@ -93,11 +134,11 @@ class Nodes:
     def read_index(self) -> Present:
         request = current_pb2.ReadIndexRequest()
         last: current_pb2.ReadIndexResponse
-        last = self.call(lambda node: IndexServiceStub(node).ReadIndex(request, CALL_SECONDS))
+        last = self.call(lambda node: self.result(IndexServiceStub(node).ReadIndex.future(request, CALL_SECONDS)))
         return Present(last.index + 1, last.epoch, last.last_epoch or last.epoch, last.next_epoch or last.epoch)
 
     def close(self) -> None:
-        for channel in self.channels:
+        for channel in [*self.channels, *self._spares.values()]:
             channel.close()
 
 
@@ -112,7 +153,7 @@ class Cores(Nodes):
         """Waits until a named subscription has applied an index at every depot, or else returns the stragglers."""
         request = current_pb2.AwaitRequest(index=index, name=name, zone=zone, timeout_ms=1000 * seconds, declared=declared)
         response: current_pb2.AwaitResponse
-        response = self.call(lambda core: AwaitServiceStub(core).Await(request, seconds + CALL_SECONDS))
+        response = self.call(lambda core: self.result(AwaitServiceStub(core).Await.future(request, seconds + CALL_SECONDS)))
         return response
 
 
@@ -126,8 +167,8 @@ class Session:
     def __init__(self, cores: Cores, name: str, stored_id: int = 0) -> None:
         def open_at(core: grpc.Channel) -> submit_pb2.OpenResponse:
             service = SubmitServiceStub(core)
-            prepared = service.Prepare(submit_pb2.OpenRequest(session=name, client=stored_id), CALL_SECONDS)
-            response: submit_pb2.OpenResponse = service.Open(prepared, CALL_SECONDS)
+            prepared = cores.result(service.Prepare.future(submit_pb2.OpenRequest(session=name, client=stored_id), CALL_SECONDS))
+            response: submit_pb2.OpenResponse = cores.result(service.Open.future(prepared, CALL_SECONDS))
             return response
 
         opened = cores.call(open_at)
@@ -166,7 +207,8 @@ class Session:
         def send_to(core: grpc.Channel) -> int:
             # The first attempt allows for a line of 1 Mbit/s, and later ones for ever thinner lines.
             upload_seconds = min(len(data) / 125_000 + 3 * (time.monotonic() - began), len(data) / 5000)
-            response: submit_pb2.SubmitResponse = SubmitServiceStub(core).Submit(request, CALL_SECONDS + upload_seconds)
+            call = SubmitServiceStub(core).Submit.future(request, CALL_SECONDS + upload_seconds)
+            response: submit_pb2.SubmitResponse = self._cores.result(call)
             return response.index
 
         return self._cores.call(send_to)
@@ -230,9 +272,11 @@ class Receivers(Nodes):
                 from_index=at.index, epoch=at.epoch, proof=at.proof, keys=keys, subscriber=who(node)
             )
             responses = SubscribeServiceStub(node).Subscribe(request)
+            threading.Thread(target=self.watch, args=(node, responses), daemon=True).start()
             response: subscribe_pb2.SubscribeResponse
             try:
                 for response in responses:
+                    self.hear()
                     reporters[node].answered = True
                     # A stale node is cut off or stalled, so another may have more. Once all have stalled,
                     # the cause may be thin lines, on which to leave only starts a large command over.
