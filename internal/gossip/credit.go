@@ -70,7 +70,7 @@ func (m *Machine) allot() {
 		}
 		if t.aheadBytes = maxAheadBytes; m.Now-t.currentAt > aheadFor {
 			rate := t.taken.PerSecond(m.Now)
-			if t.choke == 0 { // it may be about to get much more
+			if t.choke == 0 && !t.brief { // it may be about to get much more
 				rate = max(rate, m.StreamRate/2)
 			}
 			t.aheadBytes = int(min(leastAheadBytes+rate*t.aheadTime().Seconds(), maxAheadBytes))

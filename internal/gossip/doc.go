@@ -33,6 +33,7 @@
 //	head.go       how far the stream has come
 //	cache.go      the pieces in memory; source.go, those in a core's log
 //	spool.go      the lane that a receiver keeps on its disk
+//	bookmark.go   keeping what was fetched for a reader that pauses
 //	reader.go     handing whole blocks to applications; errand.go, fetching them for a neighbor that reaches no source
 //
 // Safety rests on little. The driver passes in only pieces that a core signed, and

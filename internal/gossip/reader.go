@@ -19,6 +19,10 @@ type reader struct {
 	// placed. until is the first block that it does not want.
 	number, until uint64
 	placed        bool
+	// first is the first block that it was given, or 0.
+	first uint64
+	// brief says that it will be closed after a few blocks.
+	brief bool
 	// track fetches for it. A reader that has all it needs may have none.
 	track *track
 	// waiting says that it was turned away, and is owed a Wake.
@@ -36,11 +40,23 @@ type reader struct {
 
 // OpenReader starts a reader at an index, on a node that is not a source.
 func (m *Machine) OpenReader(now time.Duration, id Reader, index uint64) {
-	r := &reader{id: id, index: max(index, 1), until: maxNumber}
+	m.open(now, readerAt(id, index, false))
+}
+
+// OpenBriefReader is OpenReader for one that will take only a few blocks.
+func (m *Machine) OpenBriefReader(now time.Duration, id Reader, index uint64) {
+	m.open(now, readerAt(id, index, true))
+}
+
+// Holds reports whether the block of an index is in memory.
+func (m *Machine) Holds(index uint64) bool { return m.cache.whole(m.cache.find(index)) }
+
+func readerAt(id Reader, index uint64, brief bool) *reader {
+	r := &reader{id: id, index: max(index, 1), until: maxNumber, brief: brief}
 	if r.index == 1 {
 		r.number, r.placed = 1, true
 	}
-	m.open(now, r)
+	return r
 }
 
 // OpenRun starts a reader of count blocks from the number first, which is at
@@ -53,13 +69,17 @@ func (m *Machine) open(now time.Duration, r *reader) {
 	m.begin(now)
 	m.CloseReader(r.id)
 	r.movedAt, r.readAt = m.Now, m.Now
-	m.readers = append(m.readers, r)
+	m.readers, m.readersByID[r.id] = append(m.readers, r), r
 	m.place(r)
 	m.settle()
 }
 
 // CloseReader ends a reader.
 func (m *Machine) CloseReader(id Reader) {
+	if r := m.readersByID[id]; r != nil {
+		m.leaveBookmark(r)
+	}
+	delete(m.readersByID, id)
 	m.readers = slices.DeleteFunc(m.readers, func(r *reader) bool { return r.id == id })
 }
 
@@ -82,12 +102,11 @@ func (m *Machine) SkipEmpty(now time.Duration, id Reader) {
 // block may begin before the reader's index. If nothing is appended and err is
 // nil, Wake will follow. The only error is a *TrimmedError.
 func (m *Machine) Next(now time.Duration, id Reader, buffer Block) (block Block, err error) {
-	i := slices.IndexFunc(m.readers, func(r *reader) bool { return r.id == id })
-	if i < 0 {
+	r := m.readersByID[id]
+	if r == nil {
 		return buffer, nil
 	}
 	m.begin(now)
-	r := m.readers[i]
 	r.readAt = m.Now
 	for r.number < r.until && m.cache.whole(r.number) {
 		block = m.cache.block(buffer, r.number)
@@ -97,7 +116,7 @@ func (m *Machine) Next(now time.Duration, id Reader, buffer Block) (block Block,
 		if r.index > 0 {
 			r.index = block[len(buffer)].FirstIndex + block[len(buffer)].Count
 		}
-		r.waiting, r.err, r.movedAt = false, nil, m.Now
+		r.waiting, r.err, r.movedAt, r.first = false, nil, m.Now, cmp.Or(r.first, r.number)
 		m.step(r)
 		return block, nil
 	}
@@ -160,9 +179,10 @@ func (m *Machine) place(r *reader) {
 	} else if !r.waiting && missing > r.number {
 		return // it may never get that far
 	} else if len(m.tracks) < maxTracks || m.freeTrack(m.isLive(missing, r.until)) {
-		r.track = m.openTrack(r.number, r.until)
+		r.track = m.openTrack(r.number, r.until, r.brief)
 	}
 	if t := r.track; t != nil {
+		t.brief = t.brief && r.brief
 		if t.release(m.Now, r.number); r.sender == nil {
 			t.standing, t.usedAt, t.ownedAt = false, m.Now, m.Now
 		}
@@ -222,7 +242,7 @@ func (m *Machine) awaits(number uint64) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(m.readers, func(r *reader) bool {
+	return m.isMarked(number) || slices.ContainsFunc(m.readers, func(r *reader) bool {
 		return r.track != nil && m.Now-r.readAt < lingerFor && r.number <= number && number < r.track.frontier
 	})
 }

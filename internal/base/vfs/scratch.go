@@ -10,7 +10,7 @@ import (
 )
 
 // scratchPageBytes is how much of a Scratch one checksum covers.
-const scratchPageBytes = 64 << 10
+const scratchPageBytes = 16 << 10
 
 // Scratch is a file in the folder for temporary files, which is gone once it is closed. It gives
 // back the bytes that were written, or an error. It is safe for concurrent use.

@@ -33,7 +33,7 @@ func TestAScratchFileGivesBackWhatWasWrittenOrAnError(t *testing.T) {
 	_, _ = rand.Read(written)
 	for name, damage := range map[string]func(*os.File) error{
 		"none":                  nil,
-		"a bit":                 func(f *os.File) error { _, err := f.WriteAt([]byte{written[70000] ^ 1}, 70000); return err },
+		"a bit":                 func(f *os.File) error { _, err := f.WriteAt([]byte{written[20000] ^ 1}, 20000); return err },
 		"its end is cut off":    func(f *os.File) error { return f.Truncate(int64(len(written) - 1)) },
 		"a page of it is empty": func(f *os.File) error { _, err := f.WriteAt(make([]byte, 4096), 0); return err },
 	} {

@@ -68,6 +68,6 @@ func tune(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneSocke
 func tuneListener(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
 		tuneSocket(fd)
-		giveUpAfter(fd, keepAlive.Idle+time.Duration(keepAlive.Count)*keepAlive.Interval)
+		giveUpAfter(fd, silenceLimit)
 	})
 }

@@ -24,6 +24,11 @@ func giveUpAfter(fd uintptr, d time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 }
 
+// GiveUpAfter implements limited.
+func (s *socket) GiveUpAfter(d time.Duration) {
+	_ = s.raw.Control(func(fd uintptr) { giveUpAfter(fd, d) }) // fails only once the socket is closed
+}
+
 func stopListening(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }
 
 func askForBBR(fd int) error {

@@ -66,10 +66,11 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known.load(n.Credentials().Cluster())
 	known.loadHistory(n.Credentials())
 	uplink := known.loadUplink()
-	var reporter *fleet.Reporter // set before the node serves
+	var reporter *fleet.Reporter                            // set before the node serves
+	heads := &subscribe.Heads{Credentials: n.Credentials()} // as is this
 	r, err := relay.Start(ctx, relay.Config{
 		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
-		FormerUplink: uplink, References: func() []string { return reporter.Current.Nodes() },
+		FormerUplink: uplink, References: func() []string { return reporter.Current.Nodes() }, Head: heads.At,
 	})
 	if err != nil {
 		n.Close()
@@ -102,6 +103,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 			tell()
 		}
 	})
+	heads.HTTP, heads.Cores = reporter.Current.HTTP, reporter.Current.Nodes
 	if config.Mount != nil {
 		config.Mount(n)
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	History History
 	// Cores and References are as in subscriptions.Handler.
 	Cores, References func() []string
+	// Head, on a receiver, asks the cores for that of the block which holds an index. It may be nil.
+	Head func(ctx context.Context, index uint64) (*stream.Signed, error)
 	// Pacer, on a core, holds back what is sent to those who are behind.
 	Pacer *transport.Pacer
 	// BlockCompressor and HistoryCompressor compress what a core publishes, and what it reads for its neighbors. They may be nil.
@@ -78,6 +80,8 @@ type Relay struct {
 	snapshotBytes atomic.Uint64
 	loss          atomic.Pointer[loss]
 	claims        sealedClaims
+	unsifted      chan siftJob
+	joins         joins
 
 	mu       sync.Mutex // guards all below
 	closed   bool
@@ -91,8 +95,9 @@ type Relay struct {
 	skippers   []*cursor         // those that have keys
 	stalls     map[uint64]*stall // by index
 	lastID     uint64            // of a connection or reader
-	joins      [sharedJoins]joined
-	foremost   *link // the first that was given a piece since the mutex was taken
+	// inquireAt is when the cores may next be asked for a head.
+	inquireAt time.Duration
+	foremost  *link // the first that was given a piece since the mutex was taken
 
 	epoch     stream.Epoch  // zero until known
 	branch    stream.Branch // the newest of this epoch
@@ -148,6 +153,8 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		links:    map[gossip.Conn]*link{},
 		cursors:  map[gossip.Reader]*cursor{},
 		stalls:   map[uint64]*stall{},
+		joins:    joins{byFirst: map[*held]joined{}},
+		unsifted: make(chan siftJob, maxUnsifted),
 	}
 	r.life, r.end = context.WithCancel(context.WithoutCancel(ctx))
 	if config.History != nil {
@@ -162,6 +169,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		r.tasks.Go(r.source.run)
 	} else {
 		r.tasks.Go(r.timeHost)
+		r.tasks.Go(r.sift)
 	}
 	r.tasks.Go(r.watchStalls)
 	config.Node.OnRevocation(r.forgetLapsed)
@@ -277,8 +285,8 @@ func (r *Relay) Close() {
 	}
 	r.closed = true
 	r.machine.Discard()
-	r.dropJoins()
 	r.arena.Close()
+	r.joins.drop()
 	r.timer.Stop()
 	r.signalCursors()
 	r.unlock()

@@ -41,6 +41,10 @@ type Cores struct {
 	Lease stream.LeaseClock
 	// Proves has the blocks of Commit come with proofs.
 	Proves bool
+	// Dates has them come with the present time.
+	Dates bool
+	// Key, unless empty, is that of their commands.
+	Key string
 
 	t       testing.TB
 	log     history
@@ -139,8 +143,18 @@ func (c *Cores) Commit(commands ...[]byte) uint64 {
 	if c.Proves {
 		block.Lease.Trail = block.Number
 	}
+	if c.Dates {
+		block.Time = stream.Time(time.Now().UnixMicro())
+	}
+	if c.Key != "" {
+		block.Format, block.Body = stream.Format6, stream.AppendSender(nil, 1, "app", nil)
+	}
 	for i, data := range commands {
-		block.Body = stream.AppendEntry(block.Body, stream.Entry{Client: 1, Seq: block.FirstIndex + uint64(i), Data: data})
+		if seq := block.FirstIndex + uint64(i); c.Key != "" {
+			block.Body = stream.AppendCommand(block.Body, seq, []byte(c.Key), data)
+		} else {
+			block.Body = stream.AppendEntry(block.Body, stream.Entry{Client: 1, Seq: seq, Data: data})
+		}
 	}
 	c.log.mu.Lock()
 	c.log.blocks = append(c.log.blocks, block)
