@@ -40,7 +40,7 @@ func (b Block) skeleton() []byte {
 
 // walkSkeleton visits each entry, with the place in the body of its data if the prefixes select it.
 // It returns the body's size, or 0 if the skeleton is malformed.
-func walkSkeleton(skeleton []byte, prefixes Prefixes, visit func(kind Kind, start []byte, from, to int)) (size int) {
+func walkSkeleton(skeleton []byte, prefixes Selection, visit func(kind Kind, start []byte, from, to int)) (size int) {
 	for r := codec.NewReader(skeleton); r.Len() > 0; {
 		kind, entryBytes := Kind(r.Uint()), r.Int(MaxBodyBytes-size)
 		dataBytes, start := r.Int(entryBytes), r.Bytes()
@@ -57,7 +57,7 @@ func walkSkeleton(skeleton []byte, prefixes Prefixes, visit func(kind Kind, star
 }
 
 // wantedLeaves returns those that hold data of the selected commands, and the body's size.
-func wantedLeaves(skeleton []byte, prefixes Prefixes) (wanted [MaxBodyBytes / leafBytes]bool, size int) {
+func wantedLeaves(skeleton []byte, prefixes Selection) (wanted [MaxBodyBytes / leafBytes]bool, size int) {
 	size = walkSkeleton(skeleton, prefixes, func(_ Kind, _ []byte, from, to int) {
 		for at := from; at < to; at += leafBytes - at%leafBytes {
 			wanted[at/leafBytes] = true
@@ -67,12 +67,12 @@ func wantedLeaves(skeleton []byte, prefixes Prefixes) (wanted [MaxBodyBytes / le
 }
 
 // HasExcerpt reports whether AppendExcerpt may stand for the block, to a reader of the prefixes.
-func (s *Signed) HasExcerpt(prefixes Prefixes) bool {
-	return !prefixes.Select(nil) && s.Keys.skeletonHash() != Hash{}
+func (s *Signed) HasExcerpt(prefixes Selection) bool {
+	return !prefixes.All() && s.Keys.skeletonHash() != Hash{}
 }
 
 // AppendExcerpt appends an outline with the commands that the prefixes select.
-func (s *Signed) AppendExcerpt(b []byte, prefixes Prefixes) []byte {
+func (s *Signed) AppendExcerpt(b []byte, prefixes Selection) []byte {
 	skeleton := s.skeleton()
 	b = slices.Grow(b, usualHeadBytes+len(s.Keys)+len(skeleton)+leafBytes+len(s.Body)/leafBytes*len(Hash{}))
 	b = codec.AppendBytes(codec.AppendBytes(s.AppendHead(b), s.Keys), skeleton)
@@ -89,7 +89,7 @@ func (s *Signed) AppendExcerpt(b []byte, prefixes Prefixes) []byte {
 }
 
 // readExcerpt gives an outline its hash, and a body in which the commands of other keys are empty.
-func (s *Signed) readExcerpt(r *codec.Reader, prefixes Prefixes) {
+func (s *Signed) readExcerpt(r *codec.Reader, prefixes Selection) {
 	skeleton := r.Bytes()
 	wanted, size := wantedLeaves(skeleton, prefixes)
 	if size < minExcerptBytes || HashBody(skeleton) != s.Keys.skeletonHash() {

@@ -95,21 +95,22 @@ func (l KeyList) skeletonHash() (hash Hash) {
 	return hash
 }
 
-// mayHave reports whether a listed key may start with one of the prefixes.
-func (l KeyList) mayHave(prefixes Prefixes) bool {
+// mayHave reports whether a listed key may be selected. Keys and prefixes are both in order, so each search goes on from the last.
+func (l KeyList) mayHave(keys Selection) bool {
 	start := make([]byte, 0, MaxKeyBytes)
 	r := codec.NewReader([]byte(l))
 	r.Bytes()
 	r.Bytes()
-	for r.Len() > 0 {
+	for above := 0; r.Len() > 0; {
 		shared, size := r.Int(len(start)), r.Int(2*MaxKeyBytes+1)
 		start = append(start[:shared], r.Take(size/2)...)
 		goesOn := size%2 == 1
-		for _, prefix := range prefixes {
-			n := min(len(start), len(prefix))
-			if (n == len(prefix) || goesOn) && string(start[:n]) == prefix[:n] {
-				return true
-			}
+		above = keys.firstAbove(above, start)
+		if above > 0 && startsWith(start, keys.sorted[above-1]) {
+			return true
+		}
+		if goesOn && above < len(keys.sorted) && startsWith(keys.sorted[above], start) {
+			return true
 		}
 	}
 	return r.Err() != nil
@@ -154,13 +155,13 @@ func (s *Signed) hasTrueKeyList() bool {
 	return HashBody([]byte(s.Keys)) == Hash(want)
 }
 
-// Lacks reports whether a verified block has commands, and its head shows that the prefixes select none.
-func (s *Signed) Lacks(prefixes Prefixes) bool {
-	if s.Count == 0 || prefixes.Select(nil) || IsChunk(s.Number) {
+// Lacks reports whether a verified block has commands, and its head shows that none is selected.
+func (s *Signed) Lacks(keys Selection) bool {
+	if s.Count == 0 || keys.All() || IsChunk(s.Number) {
 		return false
 	}
 	if s.Keys == "" {
 		return s.Additions.keyListHash() == nil
 	}
-	return !s.Keys.mayHave(prefixes)
+	return !s.Keys.mayHave(keys)
 }

@@ -49,7 +49,7 @@ func TestABlockNeverLacksAKeyThatItHas(t *testing.T) {
 		}
 		for _, key := range all {
 			for _, prefix := range []string{key, key[:random.IntN(len(key)+1)]} {
-				if block.Lacks(stream.Prefixes{"x", prefix}) {
+				if block.Lacks(stream.Prefixes{"x", prefix}.Selection()) {
 					t.Fatalf("a block with the key %q lacks %q", key, prefix)
 				}
 			}
@@ -61,12 +61,12 @@ func TestABlockLacksTheKeysOfOtherDepots(t *testing.T) {
 	signer, _ := keys(1)
 	block := stream.Sign(signer, stream.Epoch{}, keyedBlock(1000, depotKeys(400)...))
 	for depot := range 2400 {
-		if lacks := block.Lacks(stream.Prefixes{fmt.Sprintf("depot/%04d/", depot)}); lacks != (depot%6 != 0) {
+		if lacks := block.Lacks(stream.Prefixes{fmt.Sprintf("depot/%04d/", depot)}.Selection()); lacks != (depot%6 != 0) {
 			t.Errorf("it lacks depot %d: %v", depot, lacks)
 		}
 	}
 	plain := stream.Sign(signer, stream.Epoch{}, keyedBlock(10, "", ""))
-	if plain.Additions != "" || !plain.Lacks(stream.Prefixes{"d"}) || plain.Lacks(nil) {
+	if plain.Additions != "" || !plain.Lacks(stream.Prefixes{"d"}.Selection()) || plain.Lacks(stream.Selection{}) {
 		t.Errorf("a block without keys has the additions %q, or lacks the wrong ones", plain.Additions)
 	}
 }
@@ -87,7 +87,7 @@ func TestNoRelayCanChangeAKeyList(t *testing.T) {
 			sent.Keys = list
 			outline := checkPiece(key, encodePiece(first)).Outline()
 			outline.Keys = list
-			outline = stream.ReadOutline(codec.NewReader(outline.AppendOutline(nil)), stream.Prefixes{"other"})
+			outline = stream.ReadOutline(codec.NewReader(outline.AppendOutline(nil)), stream.Prefixes{"other"}.Selection())
 			piecePasses, genuine := checkPiece(key, encodePiece(&sent)) != nil, list == first.Keys
 			if piecePasses != genuine || outline.Verify(key) != genuine {
 				t.Errorf("with the list %.20q the piece passes: %v, and the outline: %v", list, piecePasses, outline.Verify(key))
@@ -111,7 +111,7 @@ func TestAnExcerptYieldsTheSelectedCommandsOrFails(t *testing.T) {
 	}
 	read := func(wire []byte) (*stream.Signed, bool) {
 		r := codec.NewReader(wire)
-		s := stream.ReadOutline(r, prefixes)
+		s := stream.ReadOutline(r, prefixes.Selection())
 		return s, r.Close() == nil && s.Verify(key)
 	}
 	for range 20 {
@@ -124,7 +124,7 @@ func TestAnExcerptYieldsTheSelectedCommandsOrFails(t *testing.T) {
 			block.Count++
 		}
 		whole := stream.Sign(signer, stream.Epoch{}, block)
-		wire := whole.AppendExcerpt(nil, prefixes)
+		wire := whole.AppendExcerpt(nil, prefixes.Selection())
 		if got, ok := read(wire); !ok || !reflect.DeepEqual(selected(got), selected(whole)) {
 			t.Fatalf("the excerpt of %d bytes passes: %v, or has other commands", len(block.Body), ok)
 		}
@@ -138,7 +138,7 @@ func TestAnExcerptYieldsTheSelectedCommandsOrFails(t *testing.T) {
 			}
 		}
 		whole.Body = bytes.Replace(whole.Body, []byte("\x02\x017"), []byte("\x02\x018"), 1)
-		if _, ok := read(whole.AppendExcerpt(nil, prefixes)); ok {
+		if _, ok := read(whole.AppendExcerpt(nil, prefixes.Selection())); ok {
 			t.Fatal("an excerpt passes that gives a command another key")
 		}
 	}
@@ -175,5 +175,47 @@ func TestTheLongestKeyListsCanBeRead(t *testing.T) {
 	}
 	if longest < stream.MaxKeyListBytes-64 {
 		t.Errorf("the longest list has only %d bytes", longest)
+	}
+}
+
+func TestASelectionSelectsWhatItsPrefixesDo(t *testing.T) {
+	signer, _ := keys(1)
+	random := rand.New(rand.NewPCG(1, 1))
+	words := func(most, letters int) []string {
+		all := make([]string, random.IntN(most+1))
+		for i := range all {
+			for range letters/2 + random.IntN(letters) {
+				all[i] += string(rune('a' + random.IntN(3)))
+			}
+		}
+		return all
+	}
+	for range 2000 {
+		prefixes, all := stream.Prefixes(words(20, 1+random.IntN(8))), append(words(20, 8), "a")
+		selection, selectsAny := prefixes.Selection(), false
+		for _, key := range all {
+			want := prefixes.Select([]byte(key))
+			if selectsAny = selectsAny || want; selection.Select([]byte(key)) != want {
+				t.Fatalf("%q select %q: %v, but not as a selection", prefixes, key, want)
+			}
+		}
+		block := stream.Sign(signer, stream.Epoch{}, keyedBlock(0, all...))
+		eachLacks := len(prefixes) > 0 && !slices.ContainsFunc(prefixes, func(p string) bool { return !block.Lacks(stream.Prefixes{p}.Selection()) })
+		if lacks := block.Lacks(selection); lacks && selectsAny || !lacks && eachLacks {
+			t.Fatalf("a block of %q lacks %q: %v", all, prefixes, lacks)
+		}
+	}
+}
+
+func BenchmarkLacksManyPrefixes(b *testing.B) {
+	signer, _ := keys(1)
+	block := stream.Sign(signer, stream.Epoch{}, keyedBlock(1000, depotKeys(150)...))
+	var prefixes stream.Prefixes
+	for i := range stream.MaxPrefixes {
+		prefixes = append(prefixes, fmt.Sprintf("depot/%04d/", 3*i+1))
+	}
+	selection := prefixes.Selection()
+	for b.Loop() {
+		block.Lacks(selection)
 	}
 }

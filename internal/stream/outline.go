@@ -44,7 +44,7 @@ func (s *Signed) AppendOutline(b []byte) []byte {
 }
 
 // ReadOutline reads what AppendOutline or AppendExcerpt wrote for the prefixes. It does not verify.
-func ReadOutline(r *codec.Reader, prefixes Prefixes) *Signed {
+func ReadOutline(r *codec.Reader, prefixes Selection) *Signed {
 	s := readHead(r)
 	s.Keys, s.omitted = KeyList(r.Take(r.Int(MaxKeyListBytes))), new(Hash)
 	if s.Lacks(prefixes) {
@@ -52,5 +52,14 @@ func ReadOutline(r *codec.Reader, prefixes Prefixes) *Signed {
 	} else {
 		s.readExcerpt(r, prefixes)
 	}
+	return &s
+}
+
+// ReadBareOutline reads what AppendOutline wrote for a block with any keys. It does not verify.
+// The result tells of no command, so it must not stand for the block to a reader of commands.
+func ReadBareOutline(r *codec.Reader) *Signed {
+	s := readHead(r)
+	s.Keys, s.omitted = KeyList(r.Take(r.Int(MaxKeyListBytes))), new(Hash)
+	copy(s.omitted[:], r.Take(len(s.omitted)))
 	return &s
 }

@@ -40,9 +40,7 @@ func (p Prefixes) Check() error {
 	return nil
 }
 
-// Select reports whether they select a key.
+// Select reports whether they select a key. It tries each in turn: for many keys, make a Selection.
 func (p Prefixes) Select(key []byte) bool {
-	return len(p) == 0 || slices.ContainsFunc(p, func(prefix string) bool {
-		return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
-	})
+	return len(p) == 0 || slices.ContainsFunc(p, func(prefix string) bool { return startsWith(key, prefix) })
 }

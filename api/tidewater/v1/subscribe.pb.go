@@ -42,7 +42,9 @@ type SubscribeRequest struct {
 	// Whose snapshots those are, as in Snapshot.
 	Application string `protobuf:"bytes,21,opt,name=application,proto3" json:"application,omitempty"`
 	// Up to 256 prefixes. If there are any, only commands whose key starts with one are sent.
-	Keys          []string `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	// With signed_blocks: asks for head in place of each block. The call ends after that of the block which holds from_index.
+	HeadsOnly     bool `protobuf:"varint,7,opt,name=heads_only,json=headsOnly,proto3" json:"heads_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *SubscribeRequest) GetKeys() []string {
 	return nil
 }
 
+func (x *SubscribeRequest) GetHeadsOnly() bool {
+	if x != nil {
+		return x.HeadsOnly
+	}
+	return false
+}
+
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commands' epoch and proof. Store both with the index. A proof is up to 512 letters,
@@ -173,7 +182,9 @@ type SubscribeResponse struct {
 	NextIndex uint64 `protobuf:"varint,6,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// With keys and signed_blocks: each stands for a block, without the commands of other keys, as in
 	// docs/formats.md. A response has these or a signed_block.
-	Outlines      [][]byte `protobuf:"bytes,7,rep,name=outlines,proto3" json:"outlines,omitempty"`
+	Outlines [][]byte `protobuf:"bytes,7,rep,name=outlines,proto3" json:"outlines,omitempty"`
+	// Only with heads_only: a block's outline, as for a reader whose keys it lacks.
+	Head          []byte `protobuf:"bytes,8,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +320,13 @@ func (x *SubscribeResponse) GetNextIndex() uint64 {
 func (x *SubscribeResponse) GetOutlines() [][]byte {
 	if x != nil {
 		return x.Outlines
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetHead() []byte {
+	if x != nil {
+		return x.Head
 	}
 	return nil
 }
@@ -1518,7 +1536,7 @@ var File_tidewater_v1_subscribe_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\xa9\x02\n" +
+	"\x1ctidewater/v1/subscribe.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btidewater/v1/snapshot.proto\"\xc8\x02\n" +
 	"\x10SubscribeRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +
@@ -1530,7 +1548,9 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"subscriber\x125\n" +
 	"\bsnapshot\x18\x14 \x01(\x0e2\x19.tidewater.v1.SnapshotUseR\bsnapshot\x12 \n" +
 	"\vapplication\x18\x15 \x01(\tR\vapplication\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\tR\x04keys\"\x8a\x04\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\x12\x1d\n" +
+	"\n" +
+	"heads_only\x18\a \x01(\bR\theadsOnly\"\x9e\x04\n" +
 	"\x11SubscribeResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\tR\x05proof\x121\n" +
@@ -1550,7 +1570,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"references\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x06 \x01(\x04R\tnextIndex\x12\x1a\n" +
-	"\boutlines\x18\a \x03(\fR\boutlines\"\x95\x02\n" +
+	"\boutlines\x18\a \x03(\fR\boutlines\x12\x12\n" +
+	"\x04head\x18\b \x01(\fR\x04head\"\x95\x02\n" +
 	"\vReadRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x14\n" +

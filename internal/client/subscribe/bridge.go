@@ -65,7 +65,7 @@ func (s *Subscription) cross(ctx context.Context, gap error) (err error) {
 	}
 	b.gap, b.end = gap, min(max(b.shore.FirstIndex, s.at.Index+1), b.past.NextIndex())
 	// The cluster recalls only its latest epochs, but a position vouches for all before it.
-	last, err := headAt(ctx, b.past, Position{Index: b.end - 1})
+	last, err := HeadAt(ctx, b.past, Position{Index: b.end - 1})
 	b.proved = err == nil && b.isOwn(&last)
 	if b.stored, err = b.past.Open(); err != nil {
 		return err

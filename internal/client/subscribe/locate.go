@@ -14,7 +14,7 @@ import (
 // Locate returns the index of the first command whose time is not before since, or else end. All before end must
 // exist. It bisects by reading blocks, so it trusts a source no further than a subscription does.
 func Locate(ctx context.Context, source Source, since time.Time, end uint64) (uint64, error) {
-	index, err := bisect(since, end, func(index uint64) (stream.Signed, error) { return headAt(ctx, source, Position{Index: index}) })
+	index, err := bisect(since, end, func(index uint64) (stream.Signed, error) { return HeadAt(ctx, source, Position{Index: index}) })
 	if isGone(err) && goesOnAt(err) >= end { // Only an empty block can show that they were all earlier.
 		if tip, failure := firstHead(ctx, source, Position{Index: end}, anyBlock); failure == nil && tip.Time.UTC().Before(since) {
 			return end, nil
@@ -36,7 +36,7 @@ func LocateIn(ctx context.Context, source Source, since time.Time, end Position)
 	}
 	lineage := history.Of(&tip)
 	index, err := bisect(since, end.Index, func(index uint64) (stream.Signed, error) {
-		head, err := headAt(ctx, source, lineage.Position(index))
+		head, err := HeadAt(ctx, source, lineage.Position(index))
 		if own := lineage.Position(head.NextIndex()).Epoch; err == nil && own != 0 && own != head.EpochNumber() {
 			err = errUndoneNode
 		}
@@ -86,30 +86,4 @@ func bisect(since time.Time, end uint64, probe func(index uint64) (stream.Signed
 		return 0, fmt.Errorf("commands since that time may be gone: %w", err)
 	}
 	return low, nil
-}
-
-// headAt returns that of the block which holds an index.
-func headAt(ctx context.Context, source Source, at Position) (stream.Signed, error) {
-	return firstHead(ctx, source, at, func(h stream.Header) bool { return h.Count > 0 })
-}
-
-func anyBlock(stream.Header) bool { return true }
-
-// firstHead returns the epoch and the header of the first block, from a position on, that will do.
-func firstHead(ctx context.Context, source Source, at Position, willDo func(stream.Header) bool) (stream.Signed, error) {
-	s, err := Open(source, at)
-	if err != nil {
-		return stream.Signed{}, err
-	}
-	defer s.Close()
-	s.Select(stream.Prefixes{"tidewater/none"}) // so that only outlines come
-	for {
-		run, err := s.Next(ctx)
-		if err != nil {
-			return stream.Signed{}, err
-		}
-		if willDo(run.Header) {
-			return stream.Signed{Epoch: run.Epoch, Block: stream.Block{Header: run.Header}}, nil
-		}
-	}
 }

@@ -9,7 +9,7 @@ import (
 
 // readOutlines returns those of a response, if all are true. It goes backward, since a block that is skipped needs
 // no check of its signature once the next vouches for it.
-func readOutlines(wire [][]byte, keys stream.Prefixes, verify func(*stream.Signed) error) ([]*stream.Signed, error) {
+func readOutlines(wire [][]byte, keys stream.Selection, verify func(*stream.Signed) error) ([]*stream.Signed, error) {
 	outlines := make([]*stream.Signed, len(wire))
 	for i, bytes := range slices.Backward(wire) {
 		r := codec.NewReader(bytes)

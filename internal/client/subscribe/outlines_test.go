@@ -10,7 +10,7 @@ import (
 )
 
 func TestOneSignatureProvesARunOfSkippedBlocks(t *testing.T) {
-	core, wanted := identitytest.New(t, 1).Core(0), stream.Prefixes{"east"}
+	core, wanted := identitytest.New(t, 1).Core(0), stream.Prefixes{"east"}.Selection()
 	var wire [][]byte
 	var previous *stream.Signed
 	for i, key := range []string{"west", "north", "east", "west", "south"} {

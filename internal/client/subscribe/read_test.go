@@ -99,3 +99,12 @@ func TestAnEmptyPageGivesAnEpochToAPositionThatHasNone(t *testing.T) {
 		}
 	})
 }
+
+func TestAPageWaitsForTheCommandsThatExistedAtTheCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		page := readPage(t, serveThin(t, &thinDepot{fetch: 30 * time.Millisecond}), &v1.ReadRequest{FromIndex: 1})
+		if got := len(page.GetCommands()); got != 9 {
+			t.Errorf("it has %d of 9 commands", got)
+		}
+	})
+}

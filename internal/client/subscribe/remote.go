@@ -119,7 +119,9 @@ type remoteCursor struct {
 	// latest is the time of the newest block so far.
 	latest stream.Time
 
-	keys stream.Prefixes
+	keys      stream.Prefixes
+	selection stream.Selection // of keys
+	headsOnly bool
 	// outlines have come in the call and are verified, but are yet to be returned.
 	outlines []*stream.Signed
 	// reached is the index after the last block.
@@ -129,7 +131,10 @@ type remoteCursor struct {
 }
 
 // Skip implements Skipper.
-func (c *remoteCursor) Skip(allBut stream.Prefixes) { c.keys = allBut }
+func (c *remoteCursor) Skip(allBut stream.Prefixes) { c.keys, c.selection = allBut, allBut.Selection() }
+
+// Expect implements Sparer.
+func (c *remoteCursor) Expect(appetite Appetite) { c.headsOnly = appetite == OneHead }
 
 // Recalls implements Recaller. A node serves no call before it has looked for the proof. To look again would not catch
 // one that lies, since it could call the block trimmed.
@@ -192,7 +197,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 			from = Position{Index: at.Index}
 		}
 		call, err := client.Subscribe(c.ctx, connect.NewRequest(&v1.SubscribeRequest{FromIndex: from.Index, Epoch: from.Epoch, Proof: from.Proof,
-			SignedBlocks: true, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node)}))
+			SignedBlocks: true, HeadsOnly: c.headsOnly, Keys: c.keys, Subscriber: c.reporter.moveTo(c.node)}))
 		if err != nil {
 			return nil, c.cause(err)
 		}
@@ -218,7 +223,7 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if warrant := res.GetWarrant(); len(warrant) > 0 && c.Credentials.AddWarrant(warrant) != nil {
 		return nil, errForged
 	}
-	outlines, err := readOutlines(res.GetOutlines(), c.keys, c.verify)
+	outlines, err := readOutlines(res.GetOutlines(), c.selection, c.verify)
 	if err != nil {
 		return nil, err
 	}
@@ -226,11 +231,15 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if len(c.outlines) > 0 {
 		return c.takeOutline(at)
 	}
-	if len(res.GetSignedBlock()) == 0 {
+	wire, read := res.GetSignedBlock(), stream.ReadSigned
+	if c.headsOnly && len(wire) == 0 {
+		wire, read = res.GetHead(), stream.ReadBareOutline
+	}
+	if len(wire) == 0 {
 		return nil, c.heed(res, at)
 	}
-	r := codec.NewReader(res.GetSignedBlock())
-	block := stream.ReadSigned(r)
+	r := codec.NewReader(wire)
+	block := read(r)
 	if r.Close() != nil {
 		return nil, errForged
 	}

@@ -81,6 +81,24 @@ type Skipper interface {
 	Skip(allBut stream.Prefixes)
 }
 
+// Appetite is how much of the stream a reader will take.
+type Appetite int
+
+const (
+	// Endless is that of a subscription.
+	Endless Appetite = iota
+	// OnePage is a few blocks.
+	OnePage
+	// OneHead is the header of the block at the reader's index, and those of any empty ones before it.
+	OneHead
+)
+
+// Sparer is a Cursor that can fetch less for a small appetite.
+type Sparer interface {
+	// Expect comes before the first block. With OneHead, Block may return any block's outline.
+	Expect(Appetite)
+}
+
 // Lender is a Cursor that holds memory for its last block.
 type Lender interface {
 	// Release ends the use of that block.
@@ -111,6 +129,7 @@ type Subscription struct {
 	cursor          Cursor
 	bare            Cursor // cursor without what wraps it
 	keys            stream.Prefixes
+	selection       stream.Selection // of keys
 	at              Position
 	time, leaseTime stream.Time // of the last run
 	tracker         tracker
@@ -154,9 +173,16 @@ func Open(source Source, from Position) (*Subscription, error) {
 
 // Select has the runs of a new subscription yield only the commands of some keys.
 func (s *Subscription) Select(keys stream.Prefixes) {
-	s.keys = keys
+	s.keys, s.selection = keys, keys.Selection()
 	if cursor, ok := s.bare.(Skipper); ok {
 		cursor.Skip(keys)
+	}
+}
+
+// Expect tells the source of a new subscription how much it will take.
+func (s *Subscription) Expect(appetite Appetite) {
+	if cursor, ok := s.bare.(Sparer); ok {
+		cursor.Expect(appetite)
 	}
 }
 
@@ -182,7 +208,8 @@ type Run struct {
 	// Chunk is set in place of all else, and only after UseSnapshots.
 	Chunk *Chunk
 
-	keys stream.Prefixes
+	// Selection is that of the subscription.
+	Selection stream.Selection
 }
 
 func (s *Subscription) nextRun(ctx context.Context) (Run, error) {
@@ -210,7 +237,7 @@ func (s *Subscription) nextRun(ctx context.Context) (Run, error) {
 }
 
 func (s *Subscription) next(ctx context.Context) (Run, error) {
-	if err := ctx.Err(); err != nil {
+	if err := ctx.Err(); err != nil && ctx != noWait {
 		return Run{}, err
 	}
 	block, err := s.block(ctx)
@@ -224,7 +251,7 @@ func (s *Subscription) next(ctx context.Context) (Run, error) {
 		return Run{}, fmt.Errorf("tidewater: wanted index %d of epoch %d, got block %+v of epoch %d",
 			s.at.Index, s.at.Epoch, block.Header, block.EpochNumber())
 	}
-	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof, keys: s.keys}
+	run := Run{Signed: block, From: s.at.Index, Proof: s.at.Proof, Selection: s.selection}
 	if block.Count > 0 {
 		run.Proof = history.Of(block).ProofText(block.Proof())
 	}
@@ -262,7 +289,7 @@ func (r Run) WellFormed() bool { return r.IsOutline() || r.Block.WellFormed() }
 // Commands yields the run's selected commands with their indexes. They alias the block.
 func (r Run) Commands(yield func(uint64, stream.Command) bool) {
 	for index, command := range r.Block.Commands {
-		if index >= r.From && r.keys.Select(command.Key) && !yield(index, command) {
+		if index >= r.From && r.Selection.Select(command.Key) && !yield(index, command) {
 			return
 		}
 	}

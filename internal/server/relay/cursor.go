@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +23,15 @@ type cursor struct {
 	opened bool
 	// reached is the index after the last block that take has returned, or 0.
 	reached uint64
-	// keys are nil unless it skips blocks. taken is the number of the last that it got, and wanted that of the
-	// newest that may have the keys. The relay's mutex guards them.
-	keys          stream.Prefixes
-	taken, wanted uint64
+	// keys are set before its first block. taken is the number of the last block that it got, under the relay's
+	// mutex, and wanted that of the newest that may have the keys.
+	keys   stream.Selection
+	taken  uint64
+	wanted atomic.Uint64
+	// alone says that it was the only cursor when it last borrowed.
+	alone    bool
+	appetite subscribe.Appetite
+	inquiry  *inquiry // nil unless it has asked the cores
 	// until is the number after a snapshot's last chunk, or 0 in the stream.
 	until uint64
 	// lent is the memory of the block last returned.
@@ -95,15 +99,26 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 
 // take returns the block at a position, or nil if a signal will follow.
 func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
-	join, err := c.borrow(at)
-	if join == nil {
+	if c.appetite == subscribe.OneHead {
+		if head, asking := c.inquire(at); head != nil || asking {
+			return head, nil
+		}
+	}
+	pieces, err := c.borrow(at)
+	if pieces == nil {
 		return nil, err
 	}
-	return join()
+	defer release(pieces)
+	if first := pieces[0].Data.(*held); c.appetite == subscribe.OneHead || first.Lacks(c.keys) {
+		return first.Outline(), nil
+	}
+	whole := c.relay.join(pieces, c.alone)
+	c.lent = whole.memory
+	return whole.block()
 }
 
-// borrow is the part of take that needs the mutex.
-func (c *cursor) borrow(at subscribe.Position) (join func() (*stream.Signed, error), _ error) {
+// borrow is the part of take that needs the mutex. Its caller releases the pieces.
+func (c *cursor) borrow(at subscribe.Position) (gossip.Block, error) {
 	r := c.relay
 	now := r.lock()
 	defer r.unlock()
@@ -117,12 +132,16 @@ func (c *cursor) borrow(at subscribe.Position) (join func() (*stream.Signed, err
 		c.abandon(at)
 		c.reached = at.Index
 	}
-	if !c.opened && c.until > 0 {
+	switch {
+	case c.opened:
+	case c.until > 0:
 		r.machine.OpenRun(now, c.id, at.Index, c.until-at.Index)
-	} else if !c.opened {
+	case c.appetite == subscribe.Endless:
 		r.machine.OpenReader(now, c.id, at.Index)
+	default:
+		r.machine.OpenBriefReader(now, c.id, at.Index)
 	}
-	c.opened = true
+	c.opened, c.alone = true, len(r.cursors) == 1
 	for {
 		next, err := r.machine.Next(now, c.id, c.pieces[:0])
 		if trimmed, is := errors.AsType[*gossip.TrimmedError](err); is {
@@ -134,7 +153,11 @@ func (c *cursor) borrow(at subscribe.Position) (join func() (*stream.Signed, err
 		if subscribe.Holds(next[0].Data.(*held).Header, at.Index) {
 			delete(r.stalls, at.Index)
 			c.taken, c.reached = next[0].Number, next[0].FirstIndex+next[0].Count
-			return c.lend(next), nil
+			for _, p := range next {
+				r.deliveredBytes += uint64(p.Size)
+				p.Data.(*held).retain()
+			}
+			return next, nil
 		}
 	}
 }
@@ -146,19 +169,12 @@ func (c *cursor) abandon(at subscribe.Position) {
 	delete(c.relay.stalls, at.Index)
 }
 
-// lend returns what makes a block whole. That is the subscriber's until giveBack.
-func (c *cursor) lend(pieces gossip.Block) func() (*stream.Signed, error) {
-	defer clear(pieces)
+// release ends a loan of borrow.
+func release(pieces gossip.Block) {
 	for _, p := range pieces {
-		c.relay.deliveredBytes += uint64(p.Size)
+		p.Data.(*held).release()
 	}
-	if first := pieces[0].Data.(*held); first.Lacks(c.keys) {
-		outline := first.Outline()
-		return func() (*stream.Signed, error) { return outline, nil }
-	}
-	whole := c.relay.join(pieces)
-	c.lent = whole.memory
-	return whole.block
+	clear(pieces)
 }
 
 // Release implements subscribe.Lender.
@@ -175,7 +191,10 @@ func (c *cursor) Close() {
 	c.giveBack()
 	c.relay.machine.CloseReader(c.id)
 	delete(c.relay.cursors, c.id)
-	c.relay.skippers = slices.DeleteFunc(c.relay.skippers, func(other *cursor) bool { return other == c })
+	c.relay.removeSkipper(c)
+	if c.inquiry != nil {
+		c.inquiry.cancel()
+	}
 }
 
 func (r *Relay) signalCursors() {

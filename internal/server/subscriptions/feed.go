@@ -3,6 +3,7 @@ package subscriptions
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,11 @@ import (
 )
 
 const (
+	// keepalive is the longest silence on a healthy subscription.
+	keepalive = stream.DeliveryDeadline / 4
+	// The responses for blocks that are at hand go out together, up to either bound.
+	writeBytes  = 2 * partBytes
+	writeBlocks = 1024
 	// Word of skipped blocks is gathered for skipsEvery, or up to skipsBytes, since each response wakes the caller.
 	skipsEvery = stream.DeliveryDeadline / 20
 	skipsBytes = 64 << 10
@@ -29,7 +35,11 @@ type feed struct {
 	out          *connect.ServerStream[v1.SubscribeResponse]
 	outlet       *outlet
 	signed       *signedSender // nil unless the caller checks signatures
-	page         page
+	// reports says that the caller tells how far it has got, and headsOnly that it has asked for that.
+	reports, headsOnly bool
+	// polled counts the blocks that were at hand since the last write. end is a recent result of End.
+	polled int
+	end    uint64
 
 	// skips, unless nil, tells of the blocks that have been skipped since sentAt. Its outlines have skipsSize bytes.
 	skips     *v1.SubscribeResponse
@@ -45,7 +55,6 @@ type feed struct {
 // patience returns a context that ends when a response is due, or may have become so.
 func (f *feed) patience(ctx context.Context) (context.Context, context.CancelFunc) {
 	if f.skips == nil {
-		f.untold = f.subscription.At().Index
 		return context.WithTimeout(ctx, keepalive)
 	}
 	if f.gathering == nil {
@@ -67,45 +76,119 @@ func (f *feed) untilSkipsAreDue(ctx context.Context) (context.Context, context.C
 	}
 }
 
-// step sends what comes next, or that nothing does.
-func (f *feed) step(ctx context.Context) error {
-	if err := f.signed.sendRevocations(); err != nil {
-		return err
+// run serves the call until it ends.
+func (f *feed) run(ctx context.Context) error {
+	for {
+		if err := f.signed.sendRevocations(); err != nil {
+			return err
+		}
+		run, err := f.next(ctx)
+		switch {
+		case errors.Is(err, errResponseDue):
+			err = f.sendSilence()
+		case err != nil:
+			_ = f.sendSkips() // the call ends anyway
+			return f.explain(err)
+		case f.headsOnly && run.Count > 0:
+			return f.signed.sendHead(run.Signed)
+		default:
+			err = f.send(run)
+		}
+		if err != nil {
+			return err
+		}
+		f.subscription.Release()
+	}
+}
+
+var errResponseDue = errors.New("a response is due")
+
+// next returns the next run, or errResponseDue. It waits only once the reader has been given all responses so far.
+func (f *feed) next(ctx context.Context) (subscribe.Run, error) {
+	if f.skips == nil {
+		f.untold = f.subscription.At().Index
+	}
+	if f.skipsSize >= skipsBytes {
+		return subscribe.Run{}, errResponseDue
+	}
+	if f.outlet.pending > 0 {
+		full := f.outlet.pending >= writeBytes || f.polled >= writeBlocks
+		if !full && f.isBehind() {
+			f.polled++
+			if run, err := f.subscription.Poll(); !errors.Is(err, subscribe.ErrNotAtHand) {
+				return run, err
+			}
+		}
+		if err := f.write(ctx, full); err != nil {
+			return subscribe.Run{}, err
+		}
+	}
+	if !f.reports { // what was sent has to count
+		f.subscription.Applied(f.subscription.At().Index)
 	}
 	wait, cancel := f.patience(ctx)
 	defer cancel()
-	if f.skips != nil && (wait.Err() != nil || f.skipsSize >= skipsBytes) {
+	run, err := f.subscription.Next(wait)
+	if err != nil && ctx.Err() == nil && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, wait.Err())) {
+		return run, errResponseDue
+	}
+	return run, err
+}
+
+// isBehind reports whether the next command exists.
+func (f *feed) isBehind() bool {
+	index := f.subscription.At().Index
+	if index >= f.end {
+		f.end = f.End()
+	}
+	return index < f.end
+}
+
+// write passes the responses on. Unless they fill a write, the next one waits for its turn.
+func (f *feed) write(ctx context.Context, full bool) error {
+	f.polled = 0
+	if err := f.outlet.flush(); err != nil || full {
+		return err
+	}
+	return f.turns.await(ctx)
+}
+
+func (f *feed) explain(err error) error {
+	if f.signed != nil {
+		return f.prove(err)
+	}
+	return subscribe.ToConnect(err)
+}
+
+// sendSilence tells of the blocks that were skipped, or else that none has come.
+func (f *feed) sendSilence() error {
+	if f.skips != nil {
 		return f.sendSkips()
 	}
-	run, err := f.subscription.Next(wait)
-	silent := (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, wait.Err())) && err != nil && ctx.Err() == nil
-	switch {
-	case silent && f.skips != nil:
-		return f.sendSkips()
-	case silent:
-		stale, stalled := f.doubt(f.subscription)
-		f.call.Told(stale)
-		return f.out.Send(f.signed.withAddresses(&v1.SubscribeResponse{Stale: stale, Stalled: stalled}))
-	case err != nil:
-		_ = f.sendSkips() // the call ends anyway
-		if f.signed != nil {
-			return f.prove(err)
-		}
-		return subscribe.ToConnect(err)
-	case run.Chunk != nil:
+	stale, stalled := f.doubt(f.subscription)
+	f.call.Told(stale)
+	return f.out.Send(f.signed.withAddresses(&v1.SubscribeResponse{Stale: stale, Stalled: stalled}))
+}
+
+func (f *feed) send(run subscribe.Run) error {
+	if run.Chunk != nil {
+		defer f.outlet.admit(len(run.Chunk.Data))()
 		return f.sendChunk(run.Chunk)
+	}
+	defer f.outlet.admit(len(run.Body))()
+	switch {
 	case f.signed == nil:
 		return f.sendCommands(run)
-	case run.IsOutline() || run.Lacks(f.subscription.Keys()):
+	case f.headsOnly:
+		return f.signed.sendHead(run.Signed)
+	case run.IsOutline() || run.Lacks(run.Selection):
 		return f.addOutline(run.Signer, run.AppendOutline(nil))
-	case run.HasExcerpt(f.subscription.Keys()):
-		f.outlet.hold(len(run.Body))
-		if err := f.addOutline(run.Signer, run.AppendExcerpt(nil, f.subscription.Keys())); err != nil {
+	case run.HasExcerpt(run.Selection):
+		if err := f.addOutline(run.Signer, run.AppendExcerpt(nil, run.Selection)); err != nil {
 			return err
 		}
 		return f.sendSkips()
 	default:
-		f.outlet.hold(len(run.Body))
 		if err := f.sendSkips(); err != nil {
 			return err
 		}
@@ -144,19 +227,22 @@ func (f *feed) addOutline(signer stream.SignerID, outline []byte) (err error) {
 }
 
 func (f *feed) sendChunk(chunk *subscribe.Chunk) error {
-	f.outlet.hold(len(chunk.Data))
 	if err := f.sendSkips(); err != nil {
 		return err
 	}
 	return f.out.Send(&v1.SubscribeResponse{Epoch: chunk.Epoch, Proof: chunk.Proof, SnapshotChunk: chunkProto(chunk)})
 }
 
+// pages are shared, so that a subscriber holds none between its responses.
+var pages = sync.Pool{New: func() any { return &page{limit: responseCommands} }}
+
 func (f *feed) sendCommands(run subscribe.Run) error {
-	p := &f.page
+	p := pages.Get().(*page)
+	defer pages.Put(p)
 	p.setTimes(run)
 	response := func(next uint64) *v1.SubscribeResponse {
 		r := &v1.SubscribeResponse{
-			Epoch: run.EpochNumber(), Proof: run.Proof, Commands: p.commands, Time: p.time, LeaseTimeUs: p.leaseTime,
+			Epoch: run.EpochNumber(), Proof: run.Proof, Time: p.time, LeaseTimeUs: p.leaseTime,
 		}
 		if len(f.subscription.Keys()) > 0 {
 			r.NextIndex = next
@@ -166,8 +252,9 @@ func (f *feed) sendCommands(run subscribe.Run) error {
 	send := func(next uint64) error {
 		defer p.reset()
 		f.clearSkips()
-		f.outlet.hold(len(run.Body))
-		return f.out.Send(response(next))
+		r := response(next)
+		r.Commands = p.commands
+		return f.out.Send(r)
 	}
 	for index, e := range run.Commands {
 		if p.full() {

@@ -34,6 +34,7 @@ type jsonResponse struct {
 	References  []string      `json:"references,omitempty"`
 	NextIndex   uint64        `json:"nextIndex,string,omitempty"`
 	Outlines    [][]byte      `json:"outlines,omitempty"`
+	Head        []byte        `json:"head,omitempty"`
 
 	CurrentEpoch uint64 `json:"currentEpoch,string,omitempty"`
 }
@@ -91,7 +92,7 @@ func (jsonCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
 	case *v1.SubscribeResponse:
 		response = jsonResponse{m.GetEpoch(), m.GetProof(), jsonCommands(m.GetCommands()), m.GetSignedBlock(), m.GetStale(), m.GetStalled(),
 			m.GetWarrant(), m.GetRevocations(), jsonTime(m.GetTime()), m.GetLeaseTimeUs(), m.GetCores(),
-			m.GetReferences(), m.GetNextIndex(), m.GetOutlines(), 0}
+			m.GetReferences(), m.GetNextIndex(), m.GetOutlines(), m.GetHead(), 0}
 	case *v1.ReportResponse:
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))

@@ -1,33 +1,71 @@
 package subscriptions
 
-// A send to a reader that has stopped reading pins its block, and two or three copies of it. A node lets
-// a few such sends wait in memory. Further ones go to a temporary file, and from there to the reader in
-// small parts. So no reader waits for another, and none is dropped.
+// A response is written to an outlet, which never waits, and goes from there to the reader in small parts. So a reader
+// that has stopped pins no block, and many small responses cost one write. What waits in a node's outlets is bounded:
+// the bytes that have waited longest move to a temporary file. No reader waits for another, and none is dropped.
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/network/rpc"
 )
 
 const (
-	// maxHeldBytes bounds the blocks whose sends may wait in memory, without those of up to smallBytes.
-	maxHeldBytes = 16 << 20
-	smallBytes   = 32 << 10
+	// partBytes is the most that is passed on at once, and so the largest frame of HTTP/2.
+	// The answer to a reader's ping waits behind one.
+	partBytes = 32 << 10
+	// maxWaitingBytes bounds the parts in all outlets, but for the last of each and those of the responses being made.
+	maxWaitingBytes = 8 << 20
+	// maxMakers bounds the large responses that are made at once.
+	maxMakers = 4
 )
+
+// part is some bytes for a reader.
+type part struct {
+	bytes []byte
+}
+
+var parts = sync.Pool{New: func() any { return &part{bytes: make([]byte, 0, partBytes)} }}
+
+func (p *part) free() {
+	p.bytes = p.bytes[:0]
+	parts.Put(p)
+}
+
+// outlets are those of one node.
+type outlets struct {
+	// makers has a place for each large response that is being made.
+	makers chan struct{}
+	// waiting counts the parts in the outlets' queues.
+	waiting atomic.Int64
+
+	mu sync.Mutex // guards draining
+	// draining are those that are passing on several parts, oldest first.
+	draining []*outlet
+}
 
 // outlet is the ResponseWriter of one call.
 type outlet struct {
 	http.ResponseWriter
-	// allHeld is the sum of held over the node's outlets.
-	allHeld *atomic.Int64
-	held    int64
-	// file, unless nil, takes all that is written.
-	file *vfs.Scratch
+	all *outlets
+	// pending is how many bytes have been written since the last drain.
+	pending int
+
+	mu sync.Mutex // guards all below, since another call may spill them
+	// The bytes of file from offset on come before those of queue. file may be nil.
+	file   *vfs.Scratch
+	offset int64
+	queue  []*part
 }
 
 type outletKey struct{}
@@ -35,69 +73,170 @@ type outletKey struct{}
 func outletOf(ctx context.Context) *outlet { return ctx.Value(outletKey{}).(*outlet) }
 
 func withOutlets(handler http.Handler) http.Handler {
-	allHeld := new(atomic.Int64)
+	all := &outlets{makers: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxMakers))}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		o := &outlet{ResponseWriter: w, allHeld: allHeld}
+		o := &outlet{ResponseWriter: w, all: all}
+		if r.ProtoMajor == 1 && r.URL.Path == tidewaterv1connect.SubscribeServiceSubscribeProcedure {
+			defer rpc.Session(r.Context()).BePatient()() // Such a reader can pause only by closing TCP's window.
+		}
 		defer func() { _ = o.drain() }() // it has nobody left to tell
 		handler.ServeHTTP(o, r.WithContext(context.WithValue(r.Context(), outletKey{}, o)))
 	})
 }
 
-// hold says that the writes until drain pin a block of some size.
-func (o *outlet) hold(bytes int) {
-	if bytes <= smallBytes || o.held > 0 || o.spills() {
-		return
+// admit precedes the making of responses from so many bytes. Its caller then calls done, and waits for nothing meanwhile.
+func (o *outlet) admit(bytes int) (done func()) {
+	if bytes <= partBytes {
+		return func() {}
 	}
-	if o.allHeld.Add(int64(bytes)) <= maxHeldBytes {
-		o.held = int64(bytes)
-		return
-	}
-	o.allHeld.Add(-int64(bytes))
-	o.file, _ = vfs.NewScratch("tidewater-response-") // without one, the send waits in memory after all
+	o.all.makers <- struct{}{}
+	o.all.makeRoom()
+	return func() { <-o.all.makers }
 }
 
-func (o *outlet) spills() bool { return o.file != nil }
+// makeRoom spills the outlets that have waited longest, until the rest fit.
+func (all *outlets) makeRoom() {
+	for all.isFull() {
+		oldest := all.takeOldest()
+		if oldest == nil {
+			return
+		}
+		oldest.spill()
+	}
+}
+
+func (all *outlets) isFull() bool { return all.waiting.Load()*partBytes > maxWaitingBytes }
+
+func (all *outlets) takeOldest() *outlet {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if len(all.draining) == 0 {
+		return nil
+	}
+	oldest := all.draining[0]
+	all.draining = slices.Delete(all.draining, 0, 1)
+	return oldest
+}
+
+// list lets others spill an outlet, until unlist is called.
+func (all *outlets) list(o *outlet) (unlist func()) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.draining = append(all.draining, o)
+	return func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		all.draining = slices.DeleteFunc(all.draining, func(other *outlet) bool { return other == o })
+	}
+}
+
+// spill moves the queue to the file. What a full disk does not take waits in memory after all.
+func (o *outlet) spill() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.file == nil && len(o.queue) > 0 {
+		o.file, _ = vfs.NewScratch("tidewater-response-") // nil after a failure
+	}
+	for o.file != nil && len(o.queue) > 0 {
+		if _, err := o.file.Write(o.queue[0].bytes); err != nil {
+			return
+		}
+		o.pop().free()
+	}
+}
+
+func (o *outlet) pop() *part {
+	first := o.queue[0]
+	o.queue = slices.Delete(o.queue, 0, 1)
+	o.all.waiting.Add(-1)
+	return first
+}
 
 func (o *outlet) Write(data []byte) (int, error) {
-	if o.spills() {
-		n, err := o.file.Write(data)
-		if err == nil {
-			return n, nil
+	o.pending += len(data)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for rest := data; len(rest) > 0; {
+		if len(o.queue) == 0 || len(o.queue[len(o.queue)-1].bytes) == partBytes {
+			o.queue = append(o.queue, parts.Get().(*part))
+			o.all.waiting.Add(1)
 		}
-		if err := o.drain(); err != nil { // The disk is full, so the rest waits in memory.
-			return 0, err
-		}
+		last := o.queue[len(o.queue)-1]
+		n := min(len(rest), partBytes-len(last.bytes))
+		last.bytes, rest = append(last.bytes, rest[:n]...), rest[n:]
 	}
-	return o.ResponseWriter.Write(data)
+	return len(data), nil
 }
 
-func (o *outlet) Flush() {
-	if !o.spills() {
-		_ = http.NewResponseController(o.ResponseWriter).Flush() // the next write fails too
-	}
-}
+// Flush does nothing, since Connect calls it for each response. See flush.
+func (o *outlet) Flush() {}
 
 // Unwrap is for http.ResponseController.
 func (o *outlet) Unwrap() http.ResponseWriter { return o.ResponseWriter }
 
-// drain ends a hold, and waits until the reader has taken what is in the file.
-func (o *outlet) drain() error {
-	o.allHeld.Add(-o.held)
-	file := o.file
-	o.held, o.file = 0, nil
-	if file == nil {
-		return nil
+// flush waits until the reader's connection has taken all that was written.
+func (o *outlet) flush() error {
+	if err := o.drain(); err != nil {
+		return err
 	}
-	defer func() { _ = file.Close() }() // nothing in it is wanted any more
-	_, err := io.Copy(o.ResponseWriter, io.NewSectionReader(file, 0, file.Size()))
+	return http.NewResponseController(o.ResponseWriter).Flush()
+}
+
+// drain is flush, but may leave the last bytes in the server's buffer.
+func (o *outlet) drain() (err error) {
+	if o.pending > partBytes {
+		defer o.all.list(o)()
+		o.all.makeRoom()
+	}
+	for o.pending = 0; err == nil; {
+		var next *part
+		if next, err = o.nextPart(); next == nil {
+			break
+		}
+		_, err = o.ResponseWriter.Write(next.bytes)
+		next.free()
+	}
 	if err != nil {
 		o.abort()
 	}
-	o.Flush()
 	return err
 }
 
-// abort fails all later writes, which the reader would take for the rest of a message.
+// nextPart returns nil if there is none.
+func (o *outlet) nextPart() (*part, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.file != nil && o.offset < o.file.Size() {
+		next := parts.Get().(*part)
+		next.bytes = next.bytes[:min(partBytes, o.file.Size()-o.offset)]
+		n, err := o.file.ReadAt(next.bytes, o.offset)
+		if err != nil && (n < len(next.bytes) || !errors.Is(err, io.EOF)) {
+			return nil, err
+		}
+		o.offset += int64(n)
+		return next, nil
+	}
+	o.closeFile()
+	if len(o.queue) == 0 {
+		return nil, nil
+	}
+	return o.pop(), nil
+}
+
+func (o *outlet) closeFile() {
+	if o.file != nil {
+		_ = o.file.Close() // nothing in it is wanted any more
+		o.file, o.offset = nil, 0
+	}
+}
+
+// abort drops what is left. It fails all later writes, which the reader would take for the rest of a message.
 func (o *outlet) abort() {
 	_ = http.NewResponseController(o.ResponseWriter).SetWriteDeadline(time.Unix(1, 0)) // or it has failed already
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closeFile()
+	for len(o.queue) > 0 {
+		o.pop().free()
+	}
 }

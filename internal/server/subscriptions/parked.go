@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/rpc"
@@ -64,23 +62,4 @@ func (p *parking) park(key poll, s *subscribe.Subscription) {
 		defer p.mu.Unlock()
 		delete(p.parked, key)
 	})}
-}
-
-// Read answers with a page, from a new subscription or a parked one.
-func (h Handler) Read(ctx context.Context, req *connect.Request[v1.ReadRequest]) (_ *connect.Response[v1.ReadResponse], err error) {
-	key := pollOf(ctx, req.Msg)
-	subscription := h.parking.take(key)
-	if subscription == nil {
-		if subscription, err = h.open(ctx, req.Msg, false); err != nil {
-			return nil, err
-		}
-	}
-	first := subscription.At().Index
-	res, err := h.readPage(ctx, req, subscription)
-	if err == nil && res.Msg.GetStale() && subscription.At().Index == first {
-		h.parking.park(key, subscription)
-	} else {
-		subscription.Close()
-	}
-	return res, err
 }

@@ -68,14 +68,9 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 
 // date looks up the block of a command that is older than the node's process. After a failure, the next report tries again.
 func (h Handler) date(ctx context.Context, reader *progress.Reader, holder string, index uint64) {
-	cursor, err := h.places.For(holder, h.Source).Open()
-	if err != nil {
-		return
-	}
-	defer cursor.Close()
 	ctx, cancel := context.WithTimeout(ctx, stream.DeliveryDeadline)
 	defer cancel()
-	if block, err := cursor.Block(ctx, subscribe.Position{Index: index}); err == nil {
-		reader.Date(block.Header)
+	if head, err := subscribe.HeadAt(ctx, h.places.For(holder, h.Source), subscribe.Position{Index: index}); err == nil {
+		reader.Date(head.Header)
 	}
 }

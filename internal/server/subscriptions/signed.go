@@ -89,3 +89,11 @@ func (s *signedSender) sendBlock(block *stream.Signed) error {
 	defer loan.End(*wire)
 	return s.out.Send(s.withAddresses(&v1.SubscribeResponse{Epoch: block.EpochNumber(), SignedBlock: *wire, Warrant: warrant}))
 }
+
+func (s *signedSender) sendHead(block *stream.Signed) error {
+	warrant, err := s.newWarrant(block.Signer)
+	if err != nil {
+		return err
+	}
+	return s.out.Send(&v1.SubscribeResponse{Head: block.AppendOutline(nil), Warrant: warrant})
+}

@@ -66,7 +66,6 @@ func (h Handler) ReadSnapshot(ctx context.Context, req *connect.Request[v1.ReadS
 		return nil, subscribe.ToConnect(err)
 	}
 	chunk.Offset, chunk.Data = int64(offset), chunk.Data[offset%stream.ChunkBytes:]
-	outletOf(ctx).hold(len(chunk.Data))
 	return connect.NewResponse(&v1.ReadSnapshotResponse{SnapshotChunk: keptChunk(chunk)}), nil
 }
 
