@@ -37,7 +37,7 @@ type cursor struct {
 	// lent is the memory of the block last returned.
 	lent *lease
 	// pieces is room for those of one block.
-	pieces [stream.MaxParts]gossip.Piece
+	pieces gossip.Block
 	// idled is the empty block last returned.
 	idled *stream.Signed
 	// awaited is the index that Block waits for, and givenUp one that it is to wait for no longer. 0 is none.
@@ -157,6 +157,7 @@ func (c *cursor) borrow(at subscribe.Position) (gossip.Block, error) {
 				r.deliveredBytes += uint64(p.Size)
 				p.Data.(*held).retain()
 			}
+			c.pieces = next
 			return next, nil
 		}
 	}
