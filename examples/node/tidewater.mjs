@@ -109,12 +109,13 @@ export class Tidewater {
 
   // Rejects once a node hangs, or the signal comes. It asks on another connection, so a slow call is not taken for that.
   async #watch(node, patienceMs, signal) {
-    const options = { method: "POST", agent: this.#agent, servername: "node.tidewater.internal", headers, signal, timeout: patienceMs };
+    const options = { method: "POST", agent: this.#agent, servername: "node.tidewater.internal", headers, signal };
     for (;;) {
       await sleep(checkEveryMs, null, { signal });
       await new Promise((resolve, reject) => {
         const check = request(`https://${node}/grpc.health.v1.Health/Check`, options, (response) => resolve(response.resume()));
-        check.on("error", reject).on("timeout", () => check.destroy(new Error("no answer"))).end("{}");
+        const limit = setTimeout(() => check.destroy(new Error("no answer")), patienceMs);
+        check.on("error", reject).on("close", () => clearTimeout(limit)).end("{}");
       });
     }
   }

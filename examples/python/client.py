@@ -100,7 +100,7 @@ class Nodes:
     def watch(self, node: grpc.Channel, call: Any) -> None:
         """Returns when a call has ended. It cancels the call if its node hangs, and there is another."""
         # Once all have failed, the fault may be this end's own line, so each round has twice the patience.
-        patience = 2 ** min(self._failures // len(self.channels), 4)
+        patience = 0.8 * 2 ** min(self._failures // len(self.channels), 4)
         check = self._spares[node].unary_unary("/grpc.health.v1.Health/Check")
         ended = threading.Event()
         call.add_done_callback(lambda _: ended.set())
