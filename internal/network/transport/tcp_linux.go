@@ -7,10 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// kernelUnsentBytes bounds what a socket holds beyond the data in flight. It
-// covers one block at peak, so a write to a healthy peer returns at once.
-const kernelUnsentBytes = 256 << 10
-
 // tuneSocket is best effort: a socket without these options is slower, not
 // wrong, and BBR reports what is missing.
 func tuneSocket(fd uintptr) {
@@ -27,6 +23,11 @@ func giveUpAfter(fd uintptr, d time.Duration) {
 // GiveUpAfter implements limited.
 func (s *socket) GiveUpAfter(d time.Duration) {
 	_ = s.raw.Control(func(fd uintptr) { giveUpAfter(fd, d) }) // fails only once the socket is closed
+}
+
+// HoldUnsent implements queued.
+func (s *socket) HoldUnsent(bytes int) {
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 func stopListening(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }
