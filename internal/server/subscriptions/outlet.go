@@ -18,6 +18,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/network/transport"
 )
 
 const (
@@ -57,7 +58,8 @@ type outlets struct {
 // outlet is the ResponseWriter of one call.
 type outlet struct {
 	http.ResponseWriter
-	all *outlets
+	all     *outlets
+	backlog *transport.Backlog // nil but for a Subscribe over HTTP/2
 	// pending is how many bytes have been written since the last drain.
 	pending int
 
@@ -76,8 +78,12 @@ func withOutlets(handler http.Handler) http.Handler {
 	all := &outlets{makers: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxMakers))}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		o := &outlet{ResponseWriter: w, all: all}
-		if r.ProtoMajor == 1 && r.URL.Path == tidewaterv1connect.SubscribeServiceSubscribeProcedure {
-			defer rpc.Session(r.Context()).BePatient()() // Such a reader can pause only by closing TCP's window.
+		switch session := rpc.Session(r.Context()); {
+		case r.URL.Path != tidewaterv1connect.SubscribeServiceSubscribeProcedure:
+		case r.ProtoMajor > 1:
+			o.backlog = session.NewBacklog()
+		default:
+			defer session.BePatient()() // Such a reader can pause only by closing TCP's window.
 		}
 		defer func() { _ = o.drain() }() // it has nobody left to tell
 		handler.ServeHTTP(o, r.WithContext(context.WithValue(r.Context(), outletKey{}, o)))
@@ -194,6 +200,7 @@ func (o *outlet) drain() (err error) {
 			break
 		}
 		_, err = o.ResponseWriter.Write(next.bytes)
+		o.backlog.Wrote(len(next.bytes))
 		next.free()
 	}
 	if err != nil {
