@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/rigs/virtual"
@@ -78,6 +80,38 @@ func TestAReaderOfManyPrefixesIsWokenAtOnceForItsOwnCommand(t *testing.T) {
 					t.Fatalf("wanted %s, and got %s after %v", keys[own], command.Key, took)
 				}
 				own++
+			}
+		}
+	})
+}
+
+func TestSubscribersOfEveryProtocolGetTheirCommandsAndTheirError(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		d := newDepot(t)
+		d.commit(3, 10, 0)
+		d.Commit(make([][]byte, 40_000)...)
+		d.commit(2, 1500, 0)
+		d.start()
+		var calls []*connect.ServerStreamForClient[v1.SubscribeResponse]
+		for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithGRPCWeb(), connect.WithClientOptions()} {
+			for _, codec := range []connect.ClientOption{connect.WithProtoJSON(), connect.WithClientOptions()} {
+				from := 1 + uint64(len(calls)%3)*5
+				call := d.subscribe(&v1.SubscribeRequest{FromIndex: from}, protocol, codec)
+				for next := from; next <= 43_030; next = d.follow(next, call.Msg().GetCommands()) {
+					if !call.Receive() {
+						t.Fatalf("reader %d at index %d: %v", len(calls), next, call.Err())
+					}
+				}
+				calls = append(calls, call)
+			}
+		}
+		d.Restore(2)
+		for i, call := range calls {
+			for call.Receive() {
+				d.follow(0, call.Msg().GetCommands()) // none may come
+			}
+			if connect.CodeOf(call.Err()) != connect.CodeFailedPrecondition {
+				t.Errorf("after a restore reader %d ends with %v", i, call.Err())
 			}
 		}
 	})

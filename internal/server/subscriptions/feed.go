@@ -3,7 +3,7 @@ package subscriptions
 import (
 	"context"
 	"errors"
-	"sync"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,6 +35,9 @@ type feed struct {
 	out          *connect.ServerStream[v1.SubscribeResponse]
 	outlet       *outlet
 	signed       *signedSender // nil unless the caller checks signatures
+	encoding     *encoding
+	// begun says that Connect knows of a response.
+	begun bool
 	// reports says that the caller tells how far it has got, and headsOnly that it has asked for that.
 	reports, headsOnly bool
 	// polled counts the blocks that were at hand since the last write. end is a recent result of End.
@@ -147,8 +150,12 @@ func (f *feed) isBehind() bool {
 // write passes the responses on. Unless they fill a write, the next one waits for its turn.
 func (f *feed) write(ctx context.Context, full bool) error {
 	f.polled = 0
-	if err := f.outlet.flush(); err != nil || full {
+	if err := f.outlet.flush(); err != nil {
 		return err
+	}
+	if full { // Or else each reader of a backlog would keep the processor for 10 ms, and a crowd of them for seconds.
+		runtime.Gosched()
+		return nil
 	}
 	return f.turns.await(ctx)
 }
@@ -233,40 +240,24 @@ func (f *feed) sendChunk(chunk *subscribe.Chunk) error {
 	return f.out.Send(&v1.SubscribeResponse{Epoch: chunk.Epoch, Proof: chunk.Proof, SnapshotChunk: chunkProto(chunk)})
 }
 
-// pages are shared, so that a subscriber holds none between its responses.
-var pages = sync.Pool{New: func() any { return &page{limit: responseCommands} }}
-
 func (f *feed) sendCommands(run subscribe.Run) error {
-	p := pages.Get().(*page)
-	defer pages.Put(p)
-	p.setTimes(run)
-	response := func(next uint64) *v1.SubscribeResponse {
-		r := &v1.SubscribeResponse{
-			Epoch: run.EpochNumber(), Proof: run.Proof, Time: p.time, LeaseTimeUs: p.leaseTime,
+	if !f.begun {
+		f.begun = true
+		if err := f.out.Send(nil); err != nil { // which has Connect write its headers
+			return err
 		}
-		if len(f.subscription.Keys()) > 0 {
-			r.NextIndex = next
-		}
-		return r
 	}
-	send := func(next uint64) error {
-		defer p.reset()
+	tellsNext := len(f.subscription.Keys()) > 0
+	wrote, err := f.encoding.write(f.outlet, run, tellsNext)
+	switch {
+	case wrote || err != nil:
 		f.clearSkips()
-		r := response(next)
-		r.Commands = p.commands
-		return f.out.Send(r)
+		return err
+	case run.Count == 0:
+		f.clearSkips()
+		return f.out.Send(responseOf(run, nil, run.NextIndex(), tellsNext))
+	default:
+		f.skips = responseOf(run, nil, run.NextIndex(), tellsNext)
+		return nil
 	}
-	for index, e := range run.Commands {
-		if p.full() {
-			if err := send(index); err != nil {
-				return err
-			}
-		}
-		p.add(index, e)
-	}
-	if len(p.commands) > 0 || run.Count == 0 {
-		return send(run.NextIndex())
-	}
-	f.skips = response(run.NextIndex())
-	return nil
 }

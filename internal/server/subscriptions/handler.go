@@ -40,6 +40,7 @@ type Handler struct {
 	places      subscribe.Places
 	parking     *parking
 	turns       *turns
+	encodings   *encodings
 	wanted      *node.Wanted
 }
 
@@ -48,6 +49,7 @@ func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1<<10 + 2*stream.MaxPrefixes*stream.MaxKeyBytes
 	h.credentials, h.places, h.wanted = n.Credentials(), subscribe.NewPlaces(), n.Wanted()
 	h.parking, h.turns = &parking{parked: map[poll]parked{}}, new(turns)
+	h.encodings = newEncodings()
 	if h.End == nil {
 		h.End = func() uint64 { return 0 }
 	}
@@ -77,6 +79,12 @@ func (h Handler) Subscribe(ctx context.Context, req *connect.Request[v1.Subscrib
 			out: out, credentials: h.credentials, cores: addresses{get: h.Cores}, references: addresses{get: h.References},
 		}
 		f.headsOnly = req.Msg.GetHeadsOnly()
+	}
+	f.encoding = h.encodings.of(req.Header().Get("Content-Type"))
+	if f.signed == nil && len(subscription.Keys()) == 0 {
+		f.encoding.users.Add(1)
+		defer f.encoding.users.Add(-1)
+		subscription.ReadWith(func(run subscribe.Run) bool { return f.encoding.shared.has(run.Signed) || run.WellFormed() })
 	}
 	if f.headsOnly {
 		subscription.Expect(subscribe.OneHead)

@@ -158,7 +158,18 @@ func (o *outlet) pop() *part {
 	return first
 }
 
+func (o *outlet) spillIfFull() {
+	if o.all.isFull() {
+		o.spill()
+	}
+}
+
 func (o *outlet) Write(data []byte) (int, error) {
+	o.add(data)
+	return len(data), nil
+}
+
+func (o *outlet) add(data []byte) {
 	o.pending += len(data)
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -171,7 +182,6 @@ func (o *outlet) Write(data []byte) (int, error) {
 		n := min(len(rest), partBytes-len(last.bytes))
 		last.bytes, rest = append(last.bytes, rest[:n]...), rest[n:]
 	}
-	return len(data), nil
 }
 
 // Flush does nothing, since Connect calls it for each response. See flush.

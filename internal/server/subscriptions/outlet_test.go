@@ -32,9 +32,8 @@ func TestStalledReadersKeepLittleInMemoryAndGetEveryByteInSmallParts(t *testing.
 			reader, want := &stalledReader{ResponseRecorder: httptest.NewRecorder(), letGo: letGo}, noise[i*1001:]
 			calls.Go(func() {
 				o := &outlet{ResponseWriter: reader, all: all}
-				for _, write := range [][]byte{want[:5], want[5:]} {
-					_, _ = o.Write(write) // it cannot fail
-				}
+				o.add(want[:5])
+				o.add(want[5:])
 				if err := o.flush(); err != nil || !bytes.Equal(reader.Body.Bytes(), want) || reader.largest > partBytes {
 					t.Errorf("of %d bytes it got %d, or others, in parts of up to %d: %v", len(want), reader.Body.Len(), reader.largest, err)
 				}
