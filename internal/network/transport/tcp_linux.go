@@ -11,17 +11,23 @@ import (
 // wrong, and BBR reports what is missing.
 func tuneSocket(fd uintptr) {
 	_ = askForBBR(int(fd))
-	limitUnsent(fd, UsualUnsentBytes)
-}
-
-func limitUnsent(fd uintptr, bytes int) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes)
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, UsualUnsentBytes)
 }
 
 // giveUpAfter bounds how long written data may stay unsent or unacknowledged.
 // It is best effort too.
 func giveUpAfter(fd uintptr, d time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+}
+
+// GiveUpAfter implements limited.
+func (s *socket) GiveUpAfter(d time.Duration) {
+	_ = s.raw.Control(func(fd uintptr) { giveUpAfter(fd, d) }) // fails only once the socket is closed
+}
+
+// HoldUnsent implements queued.
+func (s *socket) HoldUnsent(bytes int) {
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 func stopListening(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }

@@ -173,7 +173,7 @@ func TestAWriterThatStopsLeavesWhatItsSocketMayHold(t *testing.T) {
 		const limit = 4 * unsentBytes
 		r.SetLine(west, Line{UpMbit: 100})
 		to, from := r.connect(east, west)
-		from.SetUnsentLimit(limit)
+		from.HoldUnsent(limit)
 		f := flood(from, to, 16<<10)
 		time.Sleep(time.Second)
 		near(t, "bytes taken but not delivered", f.written.Load()-f.read.Load(), limit, 0.2)

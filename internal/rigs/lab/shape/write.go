@@ -17,7 +17,7 @@ import (
 const (
 	// windowBytes is the most that a connection has unacknowledged.
 	windowBytes = 3_000_000
-	// unsentBytes is what a socket takes beyond that which it can send, until SetUnsentLimit.
+	// unsentBytes is what a socket takes beyond that which it can send, until HoldUnsent.
 	unsentBytes = transport.UsualUnsentBytes
 	// leadTime is how early a blocked writer is woken, so that a coarse timer
 	// never leaves a fast line idle.
@@ -60,8 +60,8 @@ type writer struct {
 	stamp            []byte // and the head that goes with it
 }
 
-// SetUnsentLimit does what TCP_NOTSENT_LOWAT does on the product's own socket.
-func (c *conn) SetUnsentLimit(bytes int) { c.writer.moreUnsent.Store(int64(bytes - unsentBytes)) }
+// HoldUnsent does what TCP_NOTSENT_LOWAT does on the product's own socket, but holds no less than unsentBytes.
+func (c *conn) HoldUnsent(bytes int) { c.writer.moreUnsent.Store(int64(max(bytes-unsentBytes, 0))) }
 
 // Write implements net.Conn.
 func (c *conn) Write(p []byte) (int, error) { return c.WriteBoth(nil, p) }
