@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/base/estimate"
-	"tidewater.example/tidewater/internal/base/flow"
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
@@ -31,6 +30,7 @@ type Tuner struct {
 	commit *estimate.Window
 	trail  *estimate.Window
 	sync   *estimate.Window
+	wake   *estimate.Window
 	// applied is the rate of this core's own batches, and foreign that of all
 	// others, in bytes.
 	applied, foreign estimate.Rate
@@ -62,7 +62,7 @@ func New() *Tuner {
 	t := &Tuner{
 		commit: estimate.NewWindow(manySamples), trail: estimate.NewWindow(manySamples), sync: estimate.NewWindow(fewSamples),
 		applied: estimate.Rate{Memory: stream.DeliveryDeadline}, foreign: estimate.Rate{Memory: stream.DeliveryDeadline}, beat: minBeat,
-		yield: newYield(),
+		wake: estimate.NewWindow(manySamples), yield: newYield(),
 	}
 	for c := range t.links {
 		t.links[c] = link{
@@ -81,8 +81,11 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	switch s.Kind {
 	case paxos.Transit:
 		queue, ok := t.inlets[s.Peer].arrived(v, s)
+		if s.InTurn && v.Me().Opinion.Parent.Has(s.Peer) {
+			t.catchUp.progressAt, t.catchUp.midBlock = v.Now, true
+		}
 		if ok && !s.Batch && v.Me().Opinion.Parent.Has(s.Peer) {
-			t.catchUp.arrived(v.Now, s.Bytes, flow.Sample{FlightBytes: s.FlightBytes, Queue: queue, RoundTrip: t.links[s.Peer].roundTrips.Quantile(0)})
+			t.catchUp.arrived(v.Now, s, queue, t.links[s.Peer].roundTrips.Quantile(0))
 		}
 	case paxos.StatusTransit:
 		l := &t.inlets[s.Peer]
@@ -93,6 +96,7 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 	case paxos.Pause:
 		// What a core does while it starts, catches up or works off a takeover's backlog says nothing of how it leads.
 		l, p := &t.links[s.Peer], &v.Peers[s.Peer]
+		l.pauses.add(v.Now, s.Time-restOf(v, p)-2*l.beat)
 		draining := v.BallotAt < v.Now-s.Time && v.Now < v.BallotAt+outage
 		if p.Recovered && !p.Opinion.Late && !l.justBack(v.Now) && !draining {
 			l.stalls.add(v.Now, l.stall(s.Time-restOf(v, p))-paceOf(&p.Status, l.beat))
@@ -110,6 +114,8 @@ func (t *Tuner) Observe(v *paxos.View, s paxos.Sample) {
 		t.foreign.Add(v.Now, float64(s.Bytes))
 	case paxos.Sync:
 		t.sync.Add(s.Time)
+	case paxos.Wake:
+		t.wake.Add(s.Time)
 	}
 }
 
@@ -125,6 +131,7 @@ type Override func(tuned time.Duration) time.Duration
 func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	var plan paxos.Plan
 	plan.Opinion.Fit = v.Me().Opinion.Fit
+	hostWait := t.excuseHosts(v)
 	t.judgeLinks(v, override, &plan.Opinion)
 	for c := range v.Others().All() {
 		if t.catchUp.cutOff {
@@ -149,7 +156,7 @@ func (t *Tuner) PlanWith(v *paxos.View, override Override) paxos.Plan {
 	queue, _ := t.queueFrom(v, leader)
 	t.lastDetail = detail{
 		leader: leader, majorityTrip: majorityTrip, patience: override(t.Patience(leader)), sharing: ways.sharing.Has(v.Self),
-		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now),
+		queue: queue, trailWait: t.trailWait(), bytesPerSecond: t.applied.PerSecond(v.Now), stalled: commitStalls * hostWait,
 	}
 	t.lastDetail.successorPatience = override(t.successorPatience(leader)) + excusedBySuccessor(v, &v.Peers[leader])
 	plan.Expires = v.Peers[leader].HeardAt + t.lastDetail.successorPatience
@@ -200,9 +207,14 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.judge(v, trip, queue, t.refill.owed)
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
-	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
-	plan.FeedRate, u.missed = t.feedRate(v), v.Missed().Has(v.Self)
+	u.missed = v.Missed().Has(v.Self)
 	plan.Pass, plan.Opinion.Ahead = u.votePastGap(v)
+	u.hostWait = 0
+	if !u.ahead { // or else commits need the link and the processors more
+		u.hostWait = waitForHosts(v, w, t.wake)
+	}
+	plan.Opinion.Late, plan.Opinion.Parent, plan.WindowBytes = u.late, paxos.Only(u.parent)&v.Others(), u.window.Bytes()
+	plan.FeedRate = t.feedRate(v)
 }
 
 func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
@@ -216,7 +228,7 @@ func (t *Tuner) planRoutes(v *paxos.View, plan *paxos.Plan, w *ways) {
 	thin := d.sharing || w.sharing != 0 && (w.voters&^w.sharing).Len() < v.Majority()
 	// A link can be so full that it silences the cores behind it, and their prices with them. That is no sign of room.
 	thin = thin || t.throttle.openBytes > 0 && !v.Quorum(w.voters)
-	t.throttle.plan(thin, plan.Opinion.Late, unqueued, d.bytesPerSecond)
+	t.throttle.plan(thin, plan.Opinion.Late, unqueued, d.stalled, d.bytesPerSecond)
 }
 
 // least returns the core of a set that is not empty with the lowest cost.
@@ -239,6 +251,7 @@ type detail struct {
 	successorPatience time.Duration
 	queue             time.Duration // on the link from the leader
 	trailWait         time.Duration
+	stalled           time.Duration // what a commit may wait for processors
 	bytesPerSecond    float64
 	// sharing says that a long link into this site has a price.
 	sharing bool
