@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/sim/fleet"
 )
 
@@ -16,7 +17,14 @@ var (
 	ordeals = flag.Int64("ordeals", 2, "how many busy random scenarios TestOrdeals runs")
 )
 
+// run simulates a staged fleet, which makes the test a long one. A plain run has the seeds.
 func run(t *testing.T, s *scenario.Scenario, options fleet.Options) *fleet.Result {
+	t.Helper()
+	long.Test(t)
+	return simulate(t, s, options)
+}
+
+func simulate(t *testing.T, s *scenario.Scenario, options fleet.Options) *fleet.Result {
 	t.Helper()
 	result, err := fleet.Run(s, options)
 	if err != nil {
@@ -37,7 +45,7 @@ func parse(t *testing.T, text string) *scenario.Scenario {
 func chaos(t *testing.T, seed int64) *fleet.Result {
 	t.Helper()
 	text, options := fleet.Chaos(seed)
-	return run(t, parse(t, text), options)
+	return simulate(t, parse(t, text), options)
 }
 
 func TestSeeds(t *testing.T) {
