@@ -50,9 +50,11 @@ func (m *Machine) needsRunner(r *reader) bool {
 
 func (m *Machine) inThePast(r *reader) bool { return r.index < m.tick.NextIndex && r.number < r.until }
 
-// ReadsThePast reports that a reader has yet to get a run, or a command that is older than the last tick.
+// ReadsThePast reports that a reader has yet to get a run, or a block that is older than the last tick.
+// That may be an empty one, which it has missed in a quiet time and no neighbor has kept.
 func (m *Machine) ReadsThePast() bool {
-	return slices.ContainsFunc(m.readers, m.inThePast) || slices.ContainsFunc(m.errands, m.inThePast)
+	needs := func(r *reader) bool { return m.inThePast(r) || r.waiting && r.placed && r.number <= m.tick.Number }
+	return slices.ContainsFunc(m.readers, needs) || slices.ContainsFunc(m.errands, needs)
 }
 
 // pickRunner returns a neighbor at random, and the former one only if there is no other. It may return nil.

@@ -1,6 +1,7 @@
 package receiver_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -16,6 +17,13 @@ func TestAnIdleDepotMovesFewBytesAndStaysReady(t *testing.T) {
 		seeds := []string{startHub(t, c, "hub-1").Addr(), startHub(t, c, "hub-2").Addr()}
 		network := wallAround(c.Network, seeds...)
 		depot := startDepot(t, c, "depot", network, seeds...)
+		client, delivered := c.Client(), make(chan error, 1)
+		go func() {
+			for _, err := range depot.Subscribe(t.Context(), tidewater.From(1)) {
+				delivered <- err
+				return
+			}
+		}()
 		time.Sleep(3 * time.Minute)
 
 		const watched = 5 * time.Minute
@@ -30,12 +38,12 @@ func TestAnIdleDepotMovesFewBytesAndStaysReady(t *testing.T) {
 			t.Errorf("it moves %d MB a day", daily)
 		}
 
-		network.moves.Add(1) // so that none of its links works
-		last, began := submit(t, c, 1), time.Now()
-		for _, err := range depot.Subscribe(t.Context(), tidewater.From(last)) {
-			check(t, err)
-			break
-		}
+		time.Sleep(rand.N(time.Second)) // to any moment between two ticks
+		network.moves.Add(1)            // so that none of its links works
+		_, err := client.Submit(t.Context(), []byte("close depot 7"))
+		check(t, err)
+		began := time.Now()
+		check(t, <-delivered)
 		if took := time.Since(began); took > stream.DeliveryDeadline {
 			t.Errorf("the first command took %v", took)
 		}
