@@ -18,7 +18,7 @@ The median of twelve depots in network namespaces, in single runs:
 | Rest, with a heartbeat in 2 minutes and one dial a minute at most | 119 |
 | Also one heartbeat in 5 minutes, no ticks with them, and TCP's probes from one end in 45 s, in place of both in 15 s | 56 |
 
-Half of what is left is the tick, which the promise to say "stale" within 2 s needs. Over a third is the report.
+Two fifths of what is left are the tick, which the promise to say "stale" within 2 s needs. Over a third is the report.
 
 The worst delivery in ms, over six seeds, of 60 simulated receivers in three regions. The fault comes 0.1 s before a step from nothing to 1,000 commands a second:
 
