@@ -35,7 +35,10 @@ These are single runs in network namespaces, on a busy machine.
 - **A hub that passes on each kind of call** would have to be trusted, or each answer signed.
 - **More errands** need more offers in each Status, and a track with its memory for each at the hub. Errands stay for hubs and depots of v0.5.0.
 
-## A wrong guess
+## Wrong guesses
+
+A dial first asked its carriers once. If they failed, it waited 10 s for the firewall's silence, and a current read with it. A test of hubs that stop showed that in one run of about 30.
+A dial now goes on asking, after each pause.
 
 Gossip first took a tunnel only to its seeds. A depot whose one seed is a hub hears of the cores as contacts, so it never did, and waited 2 s for
 an errand as before. The real run hid that, since its depots also listed the cores.

@@ -19,9 +19,9 @@ import (
 const (
 	// headStart is how long one way to a core has to itself.
 	headStart = stream.DeliveryDeadline / 4
-	// carriersPerDial gets past a carrier that has died and one that is full.
+	// carriersPerDial are asked without a pause, which gets past one that has died and one that is full.
 	carriersPerDial = 3
-	// A core that a carrier has failed to reach is not asked for again during a pause between these.
+	// Once carriers have failed to reach an address, one is asked for it after each pause between these.
 	firstPause, longestPause = stream.DeliveryDeadline / 16, 4 * stream.DeliveryDeadline
 	// maxRemembered is far more addresses than the cores have at one time.
 	maxRemembered = 256
@@ -56,25 +56,23 @@ func (d *Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 func (d *Dialer) dial(ctx context.Context, address string, further byte) (net.Conn, error) {
 	var asked []string
-	begun, allowed := false, 0
+	begun, free := false, 0
 	next := func() (hedge.Attempt[net.Conn], time.Duration) {
 		if !begun {
 			begun = true
 			return func(ctx context.Context) (net.Conn, error) { return d.Network.Dial(ctx, address) }, d.directHeadStart()
 		}
-		if len(asked) == 0 {
-			allowed = d.carriersAllowed(address)
+		if len(asked) == 0 && !d.isFailing(address) {
+			free = carriersPerDial
 		}
-		if len(asked) == allowed {
+		carrier := leastAsked(d.Carriers(), asked, address)
+		if carrier == "" {
 			return nil, headStart / 4
 		}
-		others := slices.DeleteFunc(slices.Clone(d.Carriers()), func(carrier string) bool {
-			return carrier == address || slices.Contains(asked, carrier)
-		})
-		if len(others) == 0 {
+		isFree := len(asked) < free && !slices.Contains(asked, carrier)
+		if !isFree && !d.startPause(address) {
 			return nil, headStart / 4
 		}
-		carrier := others[rand.N(len(others))]
 		asked = append(asked, carrier)
 		return func(ctx context.Context) (net.Conn, error) { return d.ask(ctx, carrier, address, further) }, headStart
 	}
@@ -83,6 +81,20 @@ func (d *Dialer) dial(ctx context.Context, address string, further byte) (net.Co
 		d.noteReached(address, conn)
 	}
 	return conn, err
+}
+
+// leastAsked returns a random one of the carriers that have been asked least often, or "". None is its own carrier.
+func leastAsked(carriers, asked []string, address string) (best string) {
+	times := map[string]int{}
+	for _, carrier := range asked {
+		times[carrier]++
+	}
+	for _, i := range rand.Perm(len(carriers)) {
+		if c := carriers[i]; c != address && (best == "" || times[c] < times[best]) {
+			best = c
+		}
+	}
+	return best
 }
 
 // ask has one carrier dial an address.
@@ -95,7 +107,7 @@ func (d *Dialer) ask(ctx context.Context, carrier, address string, further byte)
 		return newMouth(conn), nil
 	}
 	if !errors.Is(ctx.Err(), context.Canceled) {
-		d.noteFailure(address)
+		d.startPause(address)
 	}
 	// It does not wrap the cause: what a carrier says of credentials or versions is not the core's word.
 	return nil, fmt.Errorf("by way of %s: %s", carrier, err.Error())
@@ -124,20 +136,15 @@ func (d *Dialer) directHeadStart() time.Duration {
 	return headStart
 }
 
-// carriersAllowed keeps a fleet whose cores are down from storming its hubs with handshakes.
-func (d *Dialer) carriersAllowed(address string) int {
+func (d *Dialer) isFailing(address string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch f := d.failing[address]; {
-	case f == nil:
-		return carriersPerDial
-	case time.Now().Before(f.until):
-		return 0
-	}
-	return 1
+	return d.failing[address] != nil
 }
 
-func (d *Dialer) noteFailure(address string) {
+// startPause begins an address's next pause, unless it is in one, and reports whether it did.
+// The pauses keep a fleet whose cores are down from storming its hubs with handshakes.
+func (d *Dialer) startPause(address string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.failing == nil || len(d.failing) >= maxRemembered {
@@ -148,9 +155,11 @@ func (d *Dialer) noteFailure(address string) {
 		f = &failing{pauses: retry.NewJittered(firstPause, longestPause)}
 		d.failing[address] = f
 	}
-	if !time.Now().Before(f.until) {
-		f.until = time.Now().Add(f.pauses.Next())
+	if time.Now().Before(f.until) {
+		return false
 	}
+	f.until = time.Now().Add(f.pauses.Next())
+	return true
 }
 
 func (d *Dialer) noteReached(address string, conn net.Conn) {

@@ -156,6 +156,26 @@ func TestASilentAndADeadCarrierOnlyCostTime(t *testing.T) {
 	})
 }
 
+// dropping is a network whose firewall says nothing.
+type dropping struct{ transport.Network }
+
+func (dropping) Dial(ctx context.Context, _ string) (net.Conn, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestADialThatHangsGoesOnAskingCarriers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFirm(t)
+		began := time.Now()
+		isCore := func(string) bool { return time.Since(began) > time.Second } // as a hub that has just started
+		f.echoes(f.dialer("app", dropping{}, f.receiver("hub", tunnel.NewCarrier(f.dialer("own", f.network), isCore, mostTunnels).Serve)))
+		if took := time.Since(began); took > 4*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
 func TestOneHolderCannotTakeAllOfACarriersTunnels(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		f := newFirm(t)
