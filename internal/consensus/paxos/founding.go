@@ -162,7 +162,7 @@ func (n *Node) Offer(clock stream.Time) record.Offer {
 		Latest: f.latest.ID(), Draw: stream.DrawEpoch(clock.UTC(), f.draw), LeastClient: n.seq.LeastClientAfterRestore(),
 	}
 	if f.bootstrap.Waits() && n.Seated() {
-		o.Founder = f.bootstrap.Founders[n.view.Self]
+		o.Founder, o.Damaged = f.bootstrap.Founders[n.view.Self], !n.disk.whole
 	}
 	for place, seat := range list.With(n.me.Spares).Seats {
 		if seat.Role != "" {
@@ -236,7 +236,7 @@ func (n *Node) ClientFloor(clock stream.Time) stream.ClientID {
 	if n.medianClock() != 0 { // else it has yet to read most clocks
 		clock = n.agreedTime()
 	}
-	return n.founding.bootstrap.ClientLead() + stream.ClientID(stream.DrawEpoch(clock.UTC(), n.founding.draw))
+	return n.founding.bootstrap.ClientLeadIn(n.seq.Last().Format) + stream.ClientID(stream.DrawEpoch(clock.UTC(), n.founding.draw))
 }
 
 // setBootstrap stores a bootstrap record. A pledge is told only once it is on disk, while a
