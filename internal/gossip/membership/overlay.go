@@ -423,7 +423,7 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 		o.seededAt = now
 		o.dial(now, o.nextSeed(now), lastResort)
 	}
-	if now-o.exploredAt >= goal.ExploreEvery && (!o.resting || now-o.exploredAt >= restExploreEvery) {
+	if now-o.exploredAt >= o.exploreEvery(goal) {
 		o.exploredAt = now - o.jitter(probation) // so that nodes drift apart
 		toSeed := o.random.IntN(seedOdds) == 0
 		o.dial(now, o.book.pick(func(e *entry) bool { return e.seed == toSeed && o.callable(now, e) }), atRandom)
@@ -443,6 +443,13 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 		dials = append(dials, d.address)
 	}
 	return dials, o.surplus(now, goal)
+}
+
+func (o *Overlay) exploreEvery(goal Goal) time.Duration {
+	if o.resting {
+		return max(goal.ExploreEvery, restExploreEvery)
+	}
+	return goal.ExploreEvery
 }
 
 // nextSeed returns the nearest seed or source to call. While a call to one goes
