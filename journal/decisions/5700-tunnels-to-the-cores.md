@@ -22,7 +22,7 @@ These are single runs in network namespaces, on a busy machine.
   remembered for it could keep a caller for good.
 - **A failed address pauses,** from 0.1 s up to 8 s, and then gets one carrier for each try. Otherwise an outage of seven cores would cost each depot 10
   handshakes a second, and a hub of 400 depots 4,000.
-- **A carrier asks further carriers only if its own last dial needed one,** and there are three in a row at most. Without the first rule, one dial of a dead core could make 39
+- **A carrier asks further carriers only if it needs them itself,** and there are three in a row at most. Without the first rule, one dial of a dead core could make 39
   handshakes in an open network.
 - **Gossip takes a tunnel only while a reader is in the past,** and closes it 4 s later. A lasting link would have the cores send the live
   stream to each depot, through a hub that does not count those bytes in its load.
@@ -37,8 +37,10 @@ These are single runs in network namespaces, on a busy machine.
 
 ## Wrong guesses
 
-A dial first asked its carriers once. If they failed, it waited 10 s for the firewall's silence, and a current read with it. A test of hubs that stop showed that in one run of about 30.
-A dial now goes on asking, after each pause.
+A dial first asked its carriers once. If they failed, it waited 10 s for the firewall's silence. It now goes on asking, after each pause.
+
+I blamed that for a current read that stalled when hubs stopped, in a few runs of a hundred. The cause was another: the one good address failed at once, since its tunnel had just ended, and the round then
+waited for the silent ones. It now asks that address again. The same trace showed that a direct dial of a hub made a depot forget its firewall, which cost 0.5 s. That is now kept for each address.
 
 Gossip first took a tunnel only to its seeds. A depot whose one seed is a hub hears of the cores as contacts, so it never did, and waited 2 s for
 an errand as before. The real run hid that, since its depots also listed the cores.

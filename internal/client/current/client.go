@@ -174,7 +174,13 @@ func (c *Client) askAny(ctx context.Context, challenge []byte) answer {
 			if node != first {
 				<-alone.Done()
 			}
-			answers <- c.ask(ctx, client, node, challenge)
+			a := c.ask(ctx, client, node, challenge)
+			if a.err != nil && node == first && !connect.IsWireError(a.err) {
+				// Its connection may just have ended, with the hub that carried it. A firewall may keep all the others silent.
+				askOthers()
+				a = c.ask(ctx, client, node, challenge)
+			}
+			answers <- a
 		}()
 	}
 	failure := errNoCore

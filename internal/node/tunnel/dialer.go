@@ -38,8 +38,8 @@ type Dialer struct {
 	Open func(ctx context.Context, carrier string) (*transport.Conn, error)
 
 	mu sync.Mutex // guards the fields below
-	// carried says that the last dial to succeed went by a carrier.
-	carried bool
+	// carried has the addresses that were last reached by way of a carrier.
+	carried map[string]bool
 	// failing has the addresses that a carrier has failed to reach since they were last reached.
 	failing map[string]*failing
 }
@@ -126,7 +126,7 @@ func request(ctx context.Context, conn *transport.Conn, address string, further 
 func (d *Dialer) behindFirewall() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.carried
+	return len(d.carried) > 0
 }
 
 func (d *Dialer) directHeadStart() time.Duration {
@@ -165,7 +165,13 @@ func (d *Dialer) startPause(address string) bool {
 func (d *Dialer) noteReached(address string, conn net.Conn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.carried = IsCarried(conn.RemoteAddr())
+	if d.carried == nil || len(d.carried) >= maxRemembered {
+		d.carried = map[string]bool{}
+	}
+	delete(d.carried, address)
+	if IsCarried(conn.RemoteAddr()) {
+		d.carried[address] = true
+	}
 	delete(d.failing, address)
 }
 
