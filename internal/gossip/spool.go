@@ -23,8 +23,6 @@ const (
 	weakAfter = time.Minute
 	// meanSpoolRate bounds the bytes a second that a fleet's nodes write, on average.
 	meanSpoolRate = 1.5e6
-	// A host whose timers wait for longer than shortHost has no time to spare for a spool.
-	shortHost = 5 * time.Millisecond
 	// A node writes overdraftBytes more than it can afford, so that a burst or a busy moment leaves no gap.
 	overdraftBytes = 24 << 20
 )
@@ -100,7 +98,7 @@ func (m *Machine) spoolPiece(h *held) {
 // third as much as relaying all four, so the faster the stream, the fewer nodes do it.
 func (m *Machine) affordsSpool() bool {
 	rank := float64(m.Name/Lanes%100) / 100
-	return rank*m.StreamRate/Lanes <= meanSpoolRate && m.hostDelay() <= shortHost
+	return rank*m.StreamRate/Lanes <= meanSpoolRate && !m.host.busy
 }
 
 // reachOf returns from where on the node offers a lane. While its uplink is weak, that leaves out the spool.

@@ -221,3 +221,69 @@ func TestALagThatLiesWithTheParentIsMadeUpBySlots(t *testing.T) {
 		}
 	}
 }
+
+func TestAParentIsKeptWhileTheNextBlockComesInPieces(t *testing.T) {
+	for inTurn, kept := range map[bool]bool{true: true, false: false} {
+		s := behind(5, west)
+		parent, left := s.plan.Opinion.Parent, false
+		for range 50 {
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent.First(), Bytes: 32 << 10, FlightBytes: 64 << 10, InTurn: inTurn})
+			s.view.Lag += 200 * ms
+			s.run(200*ms, nil)
+			left = left || s.plan.Opinion.Parent != parent
+		}
+		if left == kept {
+			t.Errorf("with pieces that are in turn: %v, it has left its parent: %v", inTurn, left)
+		}
+	}
+}
+
+func TestOnlyWaitsForAProcessorLeaveTheWindowOpen(t *testing.T) {
+	for name, c := range map[string]struct {
+		lateBy time.Duration
+		// scale lengthens the round trips. That to the nearest core is otherwise 2 ms.
+		scale float64
+		keeps bool
+	}{
+		"it wakes on time":               {ms, 30, false},
+		"it wakes late, and all is slow": {10 * ms, 30, true},
+		"the next core answers at once":  {10 * ms, 1, false},
+	} {
+		s := behind(6, west)
+		s.scale = c.scale
+		parent := s.plan.Opinion.Parent.First()
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.Wake, Time: c.lateBy})
+		s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
+		const flight = 100_000
+		for range 40 {
+			s.view.Me().LastBlock++
+			s.view.Peers[parent].LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: 100 * ms, FlightBytes: flight})
+			s.run(100*ms, nil)
+		}
+		if s.plan.WindowBytes >= flight != c.keeps || !s.plan.Opinion.Parent.Has(parent) {
+			t.Errorf("%s: the window is %d, under %07b", name, s.plan.WindowBytes, s.plan.Opinion.Parent)
+		}
+	}
+}
+
+func TestTheCursorOfACoreThatVotesPastAGapGivesWay(t *testing.T) {
+	s := behindAStream(5, east|west, 40e6)
+	parent := s.plan.Opinion.Parent.First()
+	s.view.Me().Passed = 10_000
+	s.Observe(&s.view, paxos.Sample{Kind: paxos.StatusTransit, Peer: parent})
+	after := func(blocks int, queue time.Duration) int {
+		for range blocks {
+			s.view.Me().LastBlock++
+			s.Observe(&s.view, paxos.Sample{Kind: paxos.Transit, Peer: parent, Time: queue, FlightBytes: max(s.plan.WindowBytes, 100_000)})
+			s.run(100*ms, nil)
+		}
+		return s.plan.WindowBytes
+	}
+	if idle := after(4, 0); idle > 1 || !s.plan.Opinion.Ahead {
+		t.Errorf("while the clients' backlog crosses, the window is %d: %+v", idle, s.plan.Opinion)
+	}
+	if wide, narrow := after(5, 0), after(5, 20*ms); wide < 1<<20 || narrow >= wide {
+		t.Errorf("the window is %d on an empty link, and %d behind gossip's queue", wide, narrow)
+	}
+}

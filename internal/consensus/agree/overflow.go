@@ -98,16 +98,20 @@ type feedPace struct {
 	limit float64
 	// carried measures the bytes that come.
 	carried estimate.Rate
-	// The parent had firstHead blocks at since. So many blocks and bytes have come from it.
-	since         time.Duration
-	firstHead     uint64
-	blocks, bytes float64
+	// The parent had firstHead blocks at since. So many blocks, messages and bytes have come from it.
+	since                   time.Duration
+	firstHead               uint64
+	blocks, messages, bytes float64
 }
 
-func (p *feedPace) arrived(now time.Duration, bytes int, roundTrip time.Duration) {
+func (p *feedPace) arrived(now time.Duration, s paxos.Sample, roundTrip time.Duration) {
+	bytes := s.Bytes
 	p.carried.Memory = cutTrips * max(roundTrip, negligible)
 	p.carried.Add(now, float64(bytes))
-	p.blocks, p.bytes = p.blocks+1, p.bytes+float64(bytes)
+	p.messages, p.bytes = p.messages+1, p.bytes+float64(bytes)
+	if !s.Later {
+		p.blocks++
+	}
 	if p.limit > 0 {
 		p.limit += float64(bytes) / paceGrowth
 	}
@@ -129,13 +133,14 @@ func (t *Tuner) feedRate(v *paxos.View) uint64 {
 		return 0
 	}
 	p, bytes := &u.pace, float64(u.window.Bytes())
-	if t.comeback.cut && p.blocks > 0 {
+	// Busy processors too can make a status a round trip late.
+	if t.comeback.cut && p.blocks > 0 && u.hostWait < trip {
 		p.limit = yieldTo * min(p.carried.PerSecond(v.Now)*trip.Seconds(), cmp.Or(p.limit, bytes))
 	}
 	if p.limit > 0 {
 		p.limit = max(p.limit, lateCoreStreams*p.streamRate(v.Now, v.Peers[u.parent].LastBlock)*trip.Seconds())
 		bytes = min(bytes, p.limit)
 	}
-	// A window holds two blocks of any size.
-	return uint64(max(bytes, 2*p.bytes/max(p.blocks, 1)) / trip.Seconds())
+	// A window holds two messages of any size.
+	return uint64(max(bytes, 2*p.bytes/max(p.messages, 1)) / trip.Seconds())
 }

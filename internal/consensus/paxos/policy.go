@@ -73,7 +73,7 @@ type View struct {
 	Fleet   Fleet
 }
 
-// Fleet is what the receivers that are a core's neighbors say of themselves. It is zero without any.
+// Fleet is what the receivers that are a core's neighbors say of themselves, which is zero without any, and OwnDelay.
 type Fleet struct {
 	// Uplink is a typical one's, in bytes a second.
 	Uplink int
@@ -81,6 +81,8 @@ type Fleet struct {
 	HostDelay time.Duration
 	// Spacing is the time between blocks that those with the most children need.
 	Spacing time.Duration
+	// OwnDelay is how long the core itself waits for a processor.
+	OwnDelay time.Duration
 }
 
 // Peer is what is known of one core.
@@ -187,6 +189,8 @@ const (
 	StatusTransit
 	// Sync is the time that a vote or a promise took to reach the disk.
 	Sync
+	// Wake is how long after Effects.WakeAt the next Poll came, if none came before.
+	Wake
 )
 
 // Sample is one measurement.
@@ -195,9 +199,11 @@ type Sample struct {
 	Peer  record.Core
 	Time  time.Duration
 	Bytes int
-	// FlightBytes is that of a Block in Transit. Batch says that it is a Batch, which moves no cursor.
+	// FlightBytes is that of a Block or a BlockPiece in Transit. Batch says that it is a Batch, which moves no cursor.
 	FlightBytes int
 	Batch       bool
+	// Later says that it is a BlockPiece but the first, and InTurn that it is one of the next block to install.
+	Later, InTurn bool
 	// Trip is the round trip that a status in StatusTransit has ended, or 0.
 	Trip time.Duration
 }

@@ -7,21 +7,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// kernelUnsentBytes bounds what a socket holds beyond the data in flight. It
-// covers one block at peak, so a write to a healthy peer returns at once.
-const kernelUnsentBytes = 256 << 10
-
 // tuneSocket is best effort: a socket without these options is slower, not
 // wrong, and BBR reports what is missing.
 func tuneSocket(fd uintptr) {
 	_ = askForBBR(int(fd))
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, UsualUnsentBytes)
 }
 
 // giveUpAfter bounds how long written data may stay unsent or unacknowledged.
 // It is best effort too.
 func giveUpAfter(fd uintptr, d time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+}
+
+// GiveUpAfter implements limited.
+func (s *socket) GiveUpAfter(d time.Duration) {
+	_ = s.raw.Control(func(fd uintptr) { giveUpAfter(fd, d) }) // fails only once the socket is closed
+}
+
+// HoldUnsent implements queued.
+func (s *socket) HoldUnsent(bytes int) {
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
 func stopListening(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }
