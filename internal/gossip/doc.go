@@ -28,7 +28,7 @@
 //	offer.go      what a node tells its neighbors that it has
 //	peer.go       links and their round trips; ack.go, the queues that pieces meet
 //	reach.go      whether a node can be dialed; full.go, whether it has room for more
-//	train.go      timing the uplink; thrift.go, sparing it; rest.go, sparing it while no commands come
+//	train.go      timing the uplink; thrift.go, sparing it
 //	strand.go     further connections on a long link
 //	head.go       how far the stream has come
 //	cache.go      the pieces in memory; source.go, those in a core's log
@@ -41,5 +41,5 @@
 // signed header covers its index. No message and no answer of the Policy has a say
 // in that: they decide only how soon a block comes.
 //
-// The reasons are in journal/decisions: 0100, 0142, 4350 and 5702.
+// The reasons are in journal/decisions: 0100, 0142 and 4350.
 package gossip

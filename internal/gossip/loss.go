@@ -79,8 +79,7 @@ func (m *Machine) watch(l *lane) {
 	if l.dueAt > 0 {
 		wait = min(wait, max(l.dueAt-p.heardAt, 0)+l.dueWaits.Timeout()+(m.timeout(p)-p.Distance)/2)
 	}
-	excused := l.dueAt == 0 && m.rests(p)
-	if p.probedAt == 0 && !excused && m.reached(p.heardAt+min(wait<<min(l.probes, 8), longestQuiet)) {
+	if p.probedAt == 0 && m.reached(p.heardAt+min(wait<<min(l.probes, 8), longestQuiet)) {
 		l.probes++
 		m.probe(p)
 	}

@@ -67,14 +67,10 @@ func (m *Machine) deaf(p *Peer) bool {
 // dead reports whether a link should be closed.
 func (m *Machine) dead(p *Peer, inNeed bool) bool {
 	deaf := p.Samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
-	gone := m.Now-p.heardAt > deadAfter
-	if m.Now-p.restedAt <= deadAfter { // it has had no cause to speak
-		gone, deaf = m.Now-p.heardAt > 3*restBeat, false
-	}
-	if gone || deaf || m.strandLost(p) {
+	if m.Now-p.heardAt > deadAfter || deaf || m.strandLost(p) {
 		return true
 	}
-	return m.silent(p) && inNeed && (m.Now-p.probedAt > m.timeout(p)+replaceAfter || m.diedAtRest(p))
+	return m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter
 }
 
 // responsive reports a neighbor whose link has been timed, and who answers.

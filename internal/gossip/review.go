@@ -35,7 +35,7 @@ func (m *Machine) review(l *lane) {
 	if m.troubled(present) {
 		l.reviewAt = min(l.reviewAt, m.Now+m.jitter(pulseEvery))
 	}
-	if m.lacksChoice(l, present, best) && !m.rest.resting {
+	if m.lacksChoice(l, present, best) {
 		m.canvass(l, best.peer)
 	} else {
 		m.seekHubs(l, best.peer)

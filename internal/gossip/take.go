@@ -8,7 +8,6 @@ import (
 // take accepts a piece if a lane is waiting for it, and reports whether it kept it.
 func (m *Machine) take(from *Peer, envelope Envelope, queue time.Duration, piece Piece) bool {
 	m.learnHead(piece.Number)
-	m.learnIndexOf(&piece)
 	from.has, from.rate, from.blockRate = envelope.Has, envelope.Rate, envelope.BlockRate
 	from.pieceAt, from.doubtedUntil = m.Now, 0
 	l, s := m.find(from, envelope.Subscription)

@@ -20,8 +20,6 @@ const (
 	// Handshakes are dear, so a fleet in trouble must not make itself busier.
 	dialBurst = 32
 	dialEvery = stream.DeliveryDeadline
-	// A node at rest makes one dial in restDialEvery at most, and explores in restExploreEvery.
-	restDialEvery, restExploreEvery = time.Minute, 15 * time.Minute
 	// A start uses up the burst. So many more are kept for referrals, and one more for a node in need to call a seed.
 	reservedDials = 6
 
@@ -71,8 +69,6 @@ type Link struct {
 	Sole bool
 	// Weak says that the other end can hardly relay. The owner maintains that too.
 	Weak bool
-	// Redial says that its address may be called again as soon as it is removed.
-	Redial bool
 	// Wanted says that this node counts on the link.
 	Wanted bool
 
@@ -129,8 +125,6 @@ type Overlay struct {
 	neededAt time.Duration
 	// paidUntil is when the dials so far will have been paid for.
 	paidUntil time.Duration
-	dialedAt  time.Duration
-	resting   bool
 }
 
 // New returns the Overlay of a holder's node at the address self.
@@ -147,9 +141,6 @@ func New(now time.Duration, self, holder string, zone Zone, seeds []string, rand
 
 // SetPlaces says how many lasting links there is room for, if that is more than LeastPlaces.
 func (o *Overlay) SetPlaces(places int) { o.places = max(places, LeastPlaces) }
-
-// SetResting says whether the node spares its line, since no commands come and all is well.
-func (o *Overlay) SetResting(resting bool) { o.resting = resting }
 
 // MaxLinks bounds the node's links whatever its Goal says.
 func (o *Overlay) MaxLinks() int { return o.places + PassingLinks }
@@ -336,7 +327,7 @@ func (o *Overlay) Remove(now time.Duration, link *Link) {
 	}
 	o.measure(link)
 	for _, address := range [...]string{link.Address, link.Dialed} {
-		if e := o.book.index[address]; e != nil && !link.Redial {
+		if e := o.book.index[address]; e != nil {
 			e.retryAt = max(e.retryAt, now+o.jitter(probation))
 			if o.guest && link.Wanted && !link.InUse {
 				e.spurnedUntil = now + o.jitter(shunFor)
@@ -423,7 +414,7 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 		o.seededAt = now
 		o.dial(now, o.nextSeed(now), lastResort)
 	}
-	if now-o.exploredAt >= o.exploreEvery(goal) {
+	if now-o.exploredAt >= goal.ExploreEvery {
 		o.exploredAt = now - o.jitter(probation) // so that nodes drift apart
 		toSeed := o.random.IntN(seedOdds) == 0
 		o.dial(now, o.book.pick(func(e *entry) bool { return e.seed == toSeed && o.callable(now, e) }), atRandom)
@@ -443,13 +434,6 @@ func (o *Overlay) Review(now time.Duration, goal Goal, inNeed bool) (dials []str
 		dials = append(dials, d.address)
 	}
 	return dials, o.surplus(now, goal)
-}
-
-func (o *Overlay) exploreEvery(goal Goal) time.Duration {
-	if o.resting {
-		return max(goal.ExploreEvery, restExploreEvery)
-	}
-	return goal.ExploreEvery
 }
 
 // nextSeed returns the nearest seed or source to call. While a call to one goes
@@ -652,9 +636,6 @@ func (o *Overlay) dial(now time.Duration, e *entry, why purpose) bool {
 	if e == nil || len(o.dials) >= maxDials && !e.pinned() || len(o.dials)+len(o.links) >= o.places {
 		return false
 	}
-	if o.resting && now-o.dialedAt < restDialEvery && why != referred {
-		return false
-	}
 	burst := dialBurst * dialEvery
 	switch {
 	case why == lastResort:
@@ -667,7 +648,7 @@ func (o *Overlay) dial(now time.Duration, e *entry, why purpose) bool {
 	if o.paidUntil > now+burst && len(o.links) > 0 {
 		return false
 	}
-	o.paidUntil, o.dialedAt = max(o.paidUntil, now)+dialEvery, now
+	o.paidUntil = max(o.paidUntil, now) + dialEvery
 	o.dials = append(o.dials, dial{e.Address, now, why == atRandom})
 	return true
 }

@@ -22,8 +22,6 @@ const (
 	// Each link is allowed linkRate bytes a second. At rest it takes two fifths of that.
 	linkRate                = 500
 	fewestNear, fewestLinks = 5, 8
-	// restAfter lets a node that has just started find its neighbors and time its uplink.
-	restAfter = 30 * time.Second
 )
 
 // talk is the debt, in bytes, as of the time at.
@@ -45,7 +43,6 @@ func (p *Policy) statusEvery(v *gossip.View) time.Duration {
 }
 
 func (p *Policy) tuneTalk(v *gossip.View, t *gossip.Tuning) {
-	t.RestAfter = restAfter
 	if v.Source { // everybody's last resort turns nobody away
 		return
 	}

@@ -1,9 +1,6 @@
 package transport
 
-import (
-	"net"
-	"time"
-)
+import "time"
 
 // ProbeEvery is how often a probed connection asks the other machine, while it is idle.
 const ProbeEvery = time.Second
@@ -20,23 +17,6 @@ func (s *Session) Probe() {
 	if socket, ok := s.wire.Conn.(probed); ok {
 		socket.Probe()
 	}
-}
-
-// seldom is often enough for NAT to keep its mapping.
-var seldom = net.KeepAliveConfig{Enable: true, Idle: 45 * time.Second, Interval: keepAlive.Interval, Count: keepAlive.Count}
-
-// ProbeSeldom is for a protocol that closes silent connections itself, and keeps many that are idle.
-// Only the end that has dialed then asks the other machine, which takes a sixth of the bytes.
-func (c *Conn) ProbeSeldom() {
-	socket, ok := c.session.wire.Conn.(interface {
-		SetKeepAliveConfig(net.KeepAliveConfig) error
-	})
-	if !ok {
-		return
-	}
-	config := seldom
-	config.Enable = c.session.dialed
-	_ = socket.SetKeepAliveConfig(config) // it fails only once the socket is closed
 }
 
 // Unanswered returns the time since the other machine last answered, which is 0 if the system does not tell.

@@ -26,7 +26,6 @@ var (
 	turnKnob           = knob("gossip_turn_seconds", 0, 10)
 	gossipPullKnob     = knob("gossip_pull_wait_seconds", 0, 10)
 	retainKnob         = knob("gossip_retain_seconds", 0, 100)
-	restKnob           = knob("gossip_rest_after_seconds", 0, 100)
 	exploreKnob        = knob("gossip_explore_seconds", 0, 100)
 	seedKnob           = knob("gossip_seed_seconds", 0, 100)
 	windowKnob         = knob("gossip_window_bytes", 0, 2*gossip.MaxUnackedBytes)
@@ -103,7 +102,6 @@ func (g *GossipPolicy) Tune(v *gossip.View) gossip.Tuning {
 		t.Doubt, t.ChokeMemory = g.wait(doubtKnob, t.Doubt), g.wait(chokeKnob, t.ChokeMemory)
 		t.Spacing, o.MostGuests = g.wait(spacingKnob, t.Spacing), g.count(guestsKnob, 1, o.MostGuests)
 		t.RacingPace = g.count(racingKnob, 100, t.RacingPace)
-		t.RestAfter = g.wait(restKnob, t.RestAfter)
 		t.RelayShare, t.LeafShare = g.count(relayShareKnob, 100, t.RelayShare), g.count(leafShareKnob, 100, t.LeafShare)
 	}
 	t.StatusEvery = g.wait(statusKnob, t.StatusEvery)

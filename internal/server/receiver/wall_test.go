@@ -15,8 +15,6 @@ type wall struct {
 	routes map[string]string
 	// moves counts the changes of the public address.
 	moves atomic.Int32
-	// bytes counts both directions, with the headers of a packet and of its acknowledgment for each read and write.
-	bytes atomic.Int64
 }
 
 func wallAround(network transport.Network, allowed ...string) *wall {
@@ -48,10 +46,7 @@ type flow struct {
 
 func (f *flow) dead() bool { return f.moves != f.wall.moves.Load() }
 
-func (f *flow) count(bytes int) { f.wall.bytes.Add(int64(bytes + 2*66)) }
-
 func (f *flow) Write(p []byte) (int, error) {
-	f.count(len(p))
 	if f.dead() {
 		return len(p), nil
 	}
@@ -61,7 +56,6 @@ func (f *flow) Write(p []byte) (int, error) {
 func (f *flow) Read(p []byte) (int, error) {
 	for {
 		n, err := f.Conn.Read(p)
-		f.count(n)
 		if err != nil || !f.dead() {
 			return n, err
 		}

@@ -16,7 +16,6 @@ import (
 // is the machine that wanted it.
 func (r *Relay) serve(conn *transport.Conn, asker *gossip.Machine, dialed string) {
 	defer conn.Close()
-	conn.ProbeSeldom()
 	now := r.lock()
 	if r.closed || (asker != nil && asker != r.machine) {
 		r.unlock()
