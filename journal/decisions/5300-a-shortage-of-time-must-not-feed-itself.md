@@ -72,6 +72,12 @@ Real `stalling-hosts.yaml` is still late. A receiver there has 0.14 of a process
 this rate, so one that relays more than its share has too little. With only some stalling, blocks stay small, and the mean was 3.4 to 3.6, which is 0.14.
 I infer from this that the limit is now the processor. Cheaper pieces, or shares by the time that is left, are the next steps.
 
+On processors that other work filled to 91% or more, five runs were late by 6.6, 6.1, 8.1, 4.1 and 10.7 s. One without the deeper sockets had 8.1, and one without
+the larger windows 6.3, so that machine could not tell the changes apart. The later commits were not timed on a quiet one.
+
+The simulator's new samples redraw its runs. A receiver on half the line that it needs then got 86% of that, where 90% is asked, on 1 seed of 30, for none before.
+That is so with every sample forced to 0, too.
+
 ## What failed
 
 - **No move at all while all are short** made 5 moves for 33, but held stalling fleets in bad trees: 2 seeds of 8 were 3.3 s late.
