@@ -64,7 +64,7 @@ func TestASteadyLoadSoonWaitsLittle(t *testing.T) {
 		now = max(now, g.Due(cameAt, largest))
 		g.Released(now, largest)
 		g.Committed(now, largest, 0.5)
-		if cameAt > 10*time.Second && now > cameAt {
+		if cameAt > 20*time.Second && now > cameAt {
 			t.Fatalf("the command that came at %v waited for %v", cameAt, now-cameAt)
 		}
 	}

@@ -212,7 +212,7 @@ func TestAHerdOnNearlyFullLinesIsOnTime(t *testing.T) {
 	s := shortened(t, "fleet-herd", 160, 9*time.Second)
 	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 44, 0, 144
 	options := onSharedHosts(s, 2.2)
-	allowLate(t, "Uplinks that suddenly narrow make other receivers late", s, options, 2600)
+	expectOnTime(t, s, options)
 	s.Seed = 56
 	allowLate(t, "Uplinks that suddenly narrow make other receivers late", s, options, 2600)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -64,13 +63,8 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 				before, began := f.blockBytesRead(slow), f.Now()
 				f.runUntil(f.stop)
 				used := (f.blockBytesRead(slow) - before) / (f.Now() - began).Seconds() / (share * rate)
-				if resource == Lines && share == 0.25 && used >= 0.85 && used < 0.9 {
-					knownbug.Sometimes(t, "A receiver on far too narrow a line wastes some of it", fmt.Errorf("it got %.0f%%", 100*used))
-				} else if used < 0.9 {
-					t.Errorf("it got %.0f%% of what it can carry", 100*used)
-				}
-				if len(f.violations) > 0 {
-					t.Error(f.violations)
+				if used < 0.9 || len(f.violations) > 0 {
+					t.Errorf("it got %.0f%% of what it can carry; %v", 100*used, f.violations)
 				}
 				for _, n := range receivers {
 					wait := max(time.Duration(n.waits.Max())*time.Microsecond, f.Now()-f.blocks[n.number-1].at)

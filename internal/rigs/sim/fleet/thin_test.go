@@ -1,12 +1,10 @@
 package fleet
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 )
 
@@ -25,8 +23,6 @@ load: {clients: 1, sizes: [{bytes: 100, share: 1}], rate: [{at: 0s, per_s: 200}]
 
 func TestGreetingsAndHeartbeatsLeaveThinUplinksFree(t *testing.T) {
 	t.Parallel()
-	const longestKnown = 2500 * time.Millisecond
-	var jams []error
 	for seed := 1; seed <= 4; seed++ {
 		s, err := scenario.Parse(fmt.Appendf(nil, thinUplinks, seed))
 		if err != nil {
@@ -43,15 +39,8 @@ func TestGreetingsAndHeartbeatsLeaveThinUplinksFree(t *testing.T) {
 				longest = max(longest, n.up.booked-at)
 			}
 		}
-		if longest > longestKnown || len(f.violations) > 0 {
+		if longest > time.Second || len(f.violations) > 0 {
 			t.Errorf("seed %d: an uplink had a queue of %v; %v", seed, longest, f.violations)
 		}
-		if longest > time.Second {
-			jams = append(jams, fmt.Errorf("seed %d: an uplink had a queue of %v", seed, longest))
-		}
 	}
-	if len(jams) > 1 {
-		t.Errorf("it is worse than is known: %v", jams)
-	}
-	knownbug.Sometimes(t, "A very thin uplink can be overrated at its start", errors.Join(jams...))
 }
