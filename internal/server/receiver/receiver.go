@@ -86,9 +86,10 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 			return n.Dial(ctx, carrier, node.Tunnel)
 		},
 	}
+	heads := &subscribe.Heads{Credentials: n.Credentials()} // completed before the node serves
 	r, err = relay.Start(ctx, relay.Config{
 		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
-		ToCores: toCores, FormerUplink: uplink, References: func() []string { return reporter.Cores() },
+		ToCores: toCores, FormerUplink: uplink, References: func() []string { return reporter.Cores() }, Head: heads.At,
 	})
 	if err != nil {
 		n.Close()
@@ -122,6 +123,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 			tell()
 		}
 	})
+	heads.HTTP, heads.Cores = reporter.Current.HTTP, reporter.Current.Nodes
 	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.IsCore, mostTunnels(limits)).Serve)
 	if config.Mount != nil {
 		config.Mount(n)
