@@ -12,6 +12,7 @@ package spread
 
 import (
 	"math"
+	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
 )
@@ -40,19 +41,25 @@ func (p *Policy) tuneShare(v *gossip.View, t *gossip.Tuning) {
 	if v.Load == 0 { // there is no child to keep meanwhile
 		p.lately = capacity
 	}
-	share, most := spareShare*gossip.Lanes*p.lately/meanUplink(v, p.lately), min(relayFill*capacity/laneRate, processorLanes(v, laneRate))
+	// Steadiness counts slowly: when all hosts run short, a node knows it of its own first.
+	relative := relativeUplink(v, p.lately, whole)
+	unsteady := 1 - relativeUplink(v, p.lately, steadiness)/relative
+	p.unsteady = unsteady + (p.unsteady-unsteady)*fade
+	relative *= 1 - p.unsteady
+	share, most := spareShare*gossip.Lanes*relative, min(relayFill*capacity/laneRate, processorLanes(v, laneRate))
 	if !v.Source {
 		share = max(min(share, mostShare(v)), shareOfGuests(v, p.lately))
 	} else {
 		share, most = min(sourceShare(v, share, p.lately), sourceFill*most), max(most-agreementCopies*gossip.Lanes, most/4)
 		// History gives way to agreement, so laggards may get far less than the line has to spare.
 		goal := 1.0
-		if carried := p.uplink.carried.PerSecond(v.Now) / laneRate; v.HeldBack >= gossip.Lanes && carried < float64(v.Load)/100+float64(v.HeldBack)/5 {
+		carried := p.uplink.carried.PerSecond(v.Now) / laneRate
+		if !v.ShortOfTime && v.HeldBack >= gossip.Lanes && carried < float64(v.Load)/100+float64(v.HeldBack)/5 {
 			goal = min(max(carried, gossip.Lanes)/most, 1)
 		}
 		p.shortfall = 1 - goal + (p.shortfall-1+goal)*fade
 		most *= 1 - p.shortfall
-		most *= 1 - p.tuneOverload(v, most, p.uplink.carried.PerSecond(v.Now)/laneRate, fade)
+		most *= 1 - p.tuneOverload(v, most, carried, fade)
 	}
 	p.share = sticky(p.share, share)
 	t.Capacity, t.Share, t.Most = int(min(capacity, math.MaxInt32)), int(100*p.share), int(100*min(most, 1e6))
@@ -60,9 +67,10 @@ func (p *Policy) tuneShare(v *gossip.View, t *gossip.Tuning) {
 
 // tuneOverload returns by what part a source overrates the lanes that it can feed. Its timings and agreement's
 // share are both guesses, but while most of its live lanes wait for a queue, it can feed just what it carries.
+// That says nothing of its line while it is short of time.
 func (p *Policy) tuneOverload(v *gossip.View, most, carried, fade float64) float64 {
 	goal := 0.0
-	if v.Queued > fewLanes && 2*100*v.Queued > v.Load {
+	if !v.ShortOfTime && v.Queued > fewLanes && 2*100*v.Queued > v.Load {
 		goal = max(1-max(carried*relayFill, fewLanes)/most, 0)
 	}
 	if goal > p.overload {
@@ -72,21 +80,25 @@ func (p *Policy) tuneOverload(v *gossip.View, most, carried, fade float64) float
 	return p.overload
 }
 
-// meanUplink returns that of the receivers around a node. In a small zone, some of the others count too.
-func meanUplink(v *gossip.View, own float64) float64 {
+// relativeUplink returns a node's own over the mean of the receivers around it. Of each, the part counts
+// that goes with its host delay. In a small zone, some of the others count too.
+func relativeUplink(v *gossip.View, own float64, part func(*gossip.View, time.Duration) float64) float64 {
+	own *= part(v, v.HostDelay)
 	sum, count := own, 1.0
 	for _, far := range [...]bool{false, true} {
 		for _, p := range v.Peers {
 			if !p.Source && p.Far == far && p.Status.Capacity > firstGuess && (!far || count < gossip.Lanes) {
-				sum, count = sum+float64(p.Status.Capacity), count+1
+				sum, count = sum+float64(p.Status.Capacity)*part(v, p.Status.HostDelay), count+1
 			}
 		}
 	}
 	if v.Source && count > 1 {
 		sum, count = sum-own, count-1
 	}
-	return sum / count
+	return own * count / sum
 }
+
+func whole(*gossip.View, time.Duration) float64 { return 1 }
 
 func sticky(old, latest float64) float64 {
 	if math.Max(old, latest) > tolerance*math.Min(old, latest) {

@@ -170,9 +170,9 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	if r.source != nil {
 		r.tasks.Go(r.source.run)
 	} else {
-		r.tasks.Go(r.timeHost)
 		r.tasks.Go(r.sift)
 	}
+	r.tasks.Go(r.timeHost)
 	r.tasks.Go(r.watchStalls)
 	config.Node.OnRevocation(r.forgetLapsed)
 	if r.source == nil {
