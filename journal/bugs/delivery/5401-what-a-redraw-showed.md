@@ -22,6 +22,7 @@ strict runs then failed that have nothing to do with it. They are not mended. Be
 | --- | --- | --- |
 | A thin uplink queues for over 1 s | 0 of 60 | 1 of 60 |
 | A receiver on a quarter of the stream gets under 90% of its line | 1 of 12; mean 94% | 1 of 12; mean 96% |
+| The same, on a quarter, a half and nine tenths, with four seeds each | 0 of 12; least 91% | 1 of 12; least 86% |
 | The herd on shared hosts is late | 0 of 10, but seed 56 | 2 of 10 |
 
 In the first, a train rates 0.12 Mbit/s at 1. Links that are greeted behind the resulting queue seem long, so later trains probably seem to take no time.

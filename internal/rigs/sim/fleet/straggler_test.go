@@ -39,7 +39,7 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 			}
 		})
 	}
-	// On a line, a run now and then loses some to moves. So it did in v0.5.0, on one seed of twelve.
+	// On a line, a run now and then loses some to moves. Journal 5401 has the rate beside that of v0.5.0.
 	var used [3][4]float64
 	t.Run(string(Lines), func(t *testing.T) {
 		t.Parallel()
