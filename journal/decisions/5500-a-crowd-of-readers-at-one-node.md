@@ -64,4 +64,9 @@ The receiver had one processor of a busy machine. Each row is one run, and gives
 | gRPC, commands of 1 KB | 249 | 207 |
 | JSON, commands of 1 MB | 273 | 204 |
 
-One reader that catches up takes 163 MiB, most of it the relay's arena.
+One reader that catches up takes 163 MiB, most of it the relay's arena. **So the manual's 200 MiB is still missed,** by up to 7 MiB in these runs, and by 37 with 250 Go `Subscriber`s.
+A stalled reader keeps about 100 KB in a part, HTTP/2's frame and stacks, which the collector doubles. Moving all slow readers' parts to files, down to 1 MiB, gained nothing: 206, 207 and 235 MiB.
+Parts outside Go's heap would save about 15 MiB, but HTTP/2 may read one after a reset has ended its write.
+
+Beside 250 readers of a backlog that fill the processor, a Go reader of a light stream waited at worst 5.1, 10.3 and 5.2 s before, and 0.22, 0.18 and 0.75 s after, in turn.
+The crowd got 5.3 and 5.4 GB in 12 s before, and 6.3 and 6.4 after.

@@ -210,8 +210,10 @@ func (o *outlet) drain() (err error) {
 			break
 		}
 		_, err = o.ResponseWriter.Write(next.bytes)
-		o.backlog.Wrote(len(next.bytes))
-		next.free()
+		if err == nil { // After a reset, HTTP/2 may still be reading it.
+			o.backlog.Wrote(len(next.bytes))
+			next.free()
+		}
 	}
 	if err != nil {
 		o.abort()
