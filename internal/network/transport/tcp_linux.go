@@ -11,7 +11,7 @@ import (
 // wrong, and BBR reports what is missing.
 func tuneSocket(fd uintptr) {
 	_ = askForBBR(int(fd))
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, kernelUnsentBytes)
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, UsualUnsentBytes)
 }
 
 // giveUpAfter bounds how long written data may stay unsent or unacknowledged.

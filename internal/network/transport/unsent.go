@@ -3,9 +3,9 @@ package transport
 import "time"
 
 const (
-	// kernelUnsentBytes bounds what a socket holds beyond the data in flight. It
+	// UsualUnsentBytes bounds what a socket holds beyond the data in flight. It
 	// covers one block at peak, so a write to a healthy peer returns at once.
-	kernelUnsentBytes = 256 << 10
+	UsualUnsentBytes = 256 << 10
 	// slowUnsentBytes takes its place for a peer that takes less than twice as much a second.
 	slowUnsentBytes = 16 << 10
 )
@@ -41,8 +41,8 @@ func (b *Backlog) Wrote(bytes int) {
 	switch b.bytes += bytes; {
 	case time.Since(b.since) > time.Second:
 		b.hold(slowUnsentBytes)
-	case b.bytes >= 2*kernelUnsentBytes:
-		b.hold(kernelUnsentBytes)
+	case b.bytes >= 2*UsualUnsentBytes:
+		b.hold(UsualUnsentBytes)
 	default:
 		return
 	}
@@ -54,4 +54,21 @@ func (b *Backlog) hold(bytes int) {
 		b.socket.HoldUnsent(bytes)
 	}
 	b.holds = bytes
+}
+
+// HoldUnsent lets the socket take at least so many bytes beyond the data in flight, and never less than is
+// usual. The system goes on sending those while the process does not run, but no notice can overtake them.
+//
+// The limit moves by doublings, so that a caller may follow a noisy estimate without a system call each time.
+func (c *Conn) HoldUnsent(bytes int) {
+	doublings := int32(0)
+	for UsualUnsentBytes<<doublings < bytes {
+		doublings++
+	}
+	if c.unsentDoublings.Swap(doublings) == doublings {
+		return
+	}
+	if socket, ok := c.session.wire.Conn.(queued); ok {
+		socket.HoldUnsent(UsualUnsentBytes << doublings)
+	}
 }

@@ -19,7 +19,7 @@ func TestTheSystemHoldsMuchOnlyForAPeerThatTakesItQuickly(t *testing.T) {
 		socket := new(heldQueue)
 		backlog := (&Session{wire: &wire{Conn: socket}}).NewBacklog()
 		for _, line := range []struct{ bytesPerSecond, want int }{
-			{12_500, slowUnsentBytes}, {40e6, kernelUnsentBytes}, {125_000, slowUnsentBytes}, {1e6, kernelUnsentBytes},
+			{12_500, slowUnsentBytes}, {40e6, UsualUnsentBytes}, {125_000, slowUnsentBytes}, {1e6, UsualUnsentBytes},
 		} {
 			const part = 32 << 10
 			for began := time.Now(); time.Since(began) < 3*time.Second; backlog.Wrote(part) {
