@@ -16,11 +16,17 @@ expect. The rest were faults that a few seeds in a hundred had shown all along. 
 
 A mark that must show on one seed fails whenever any byte of gossip changes. `expectLate` now goes on to further seeds until one is
 late. Cases that few seeds show, or that are slow, run their one seed and may pass. The last change above drew all runs anew, and three
-strict runs then failed that have nothing to do with it. They are not mended, and are marked:
+strict runs then failed that have nothing to do with it. They are not mended. Beside v0.5.0, on the same seeds:
 
-- A first train rates 0.12 Mbit/s at 1. Links that are greeted behind the resulting queue seem long, so later trains probably seem to take no time.
-- A receiver on a quarter of the stream got 89% of its line, where 90 is asked. Ten seeds gave 89 to 99.
-- Seed 44 of the herd on shared hosts took 2,024 ms. Seed 56 of the same case was marked already.
+| run | v0.5.0 | now |
+| --- | --- | --- |
+| A thin uplink queues for over 1 s | 0 of 60 | 1 of 60 |
+| A receiver on a quarter of the stream gets under 90% of its line | 1 of 12; mean 94% | 1 of 12; mean 96% |
+| The same, on a quarter, a half and nine tenths, with four seeds each | 0 of 12; least 91% | 1 of 12; least 86% |
+| The herd on shared hosts is late | 0 of 10, but seed 56 | 2 of 10 |
+
+In the first, a train rates 0.12 Mbit/s at 1. Links that are greeted behind the resulting queue seem long, so later trains probably seem to take no time.
+The first two tests now judge more seeds. The third passed again after the next redraw, and is as it was.
 
 Expect about three such failures from any change that draws all runs anew.
 
