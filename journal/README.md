@@ -15,7 +15,7 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | A core with an old or empty disk recovers before it votes | [12](decisions/0012-lost-disks.md) | current |
 | A core that stays away is set aside | [160](decisions/0160-setting-a-core-aside.md), [4402](decisions/4402-a-core-that-cannot-vote-is-away.md) | current |
 | A late core skips its backlog | [2301](decisions/2301-a-core-that-commits-wait-for-skips-its-backlog.md) | undone in [2306](decisions/2306-the-skip-is-undone.md), since it lost commands; superseded by [4300](decisions/4300-a-late-core-votes-past-its-gap.md) |
-| A late core votes past its gap | [4300](decisions/4300-a-late-core-votes-past-its-gap.md) | current |
+| A late core votes past its gap | [4300](decisions/4300-a-late-core-votes-past-its-gap.md), [5600](decisions/5600-the-backlog-after-a-vote-past-a-gap.md) | current |
 | The cores' metadata is in the log | [120](decisions/0120-facts-in-the-log.md) | current |
 | A clock for leases, and the read index | [127](decisions/0127-a-clock-for-leases.md), [1110](decisions/1110-the-read-index.md) | current |
 | **Storage and histories** | | |
@@ -23,7 +23,7 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | One trim point | [910](decisions/0910-one-trim-point.md) | current |
 | The archive's objects | [1020](decisions/1020-the-archives-objects.md) | current |
 | Anybody may look into an archive before a trim | [2200](decisions/2200-a-report-is-no-licence-to-delete.md) | superseded by [4050](decisions/4050-only-the-writer-deletes.md) |
-| Only an archive's writer lets the cores delete | [4050](decisions/4050-only-the-writer-deletes.md) | current |
+| Only an archive's writer lets the cores delete | [4050](decisions/4050-only-the-writer-deletes.md), [5100](decisions/5100-an-archives-token.md) | current |
 | A position proves its history | [125](decisions/0125-a-position-proves-its-history.md) | current; [4200](decisions/4200-a-proof-carries-its-forks.md) adds its forks |
 | Histories are signed, and only `found` begins one | [930](decisions/0930-signed-histories.md), [4150](decisions/4150-only-found-begins-a-history.md) | current |
 | A change of format rolls | [1130](decisions/1130-rolling-formats.md), [4000](decisions/4000-older-data-reaches-format-6-first.md) | current |
@@ -32,10 +32,15 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | Cursors, windows and one price for a parent | [100](decisions/0100-cursors-in-place-of-rules.md), [101](decisions/0101-windows-and-no-scheduler.md), [102](decisions/0102-one-price.md) | current |
 | The lazy path; zones and parents | [142](decisions/0142-lazy-path.md), [143](decisions/0143-zones-and-parents.md) | current |
 | Hubs emerge from what nodes measure | [4350](decisions/4350-a-hub-that-cannot-collapse.md), [4640](decisions/4640-hubs-only-where-there-are-firewalls.md) | current |
+| A wait for a processor is no thin line | [5300](decisions/5300-a-shortage-of-time-must-not-feed-itself.md) | current |
+| Large commands are spaced before their commit | [5400](decisions/5400-spacing-large-commands.md) | current |
+| Receivers carry tunnels to the cores | [5700](decisions/5700-tunnels-to-the-cores.md) | current |
 | **Clients and workers** | | |
+| A client keeps few links | [5800](decisions/5800-links-follow-what-a-client-sends.md) | current |
 | Named sessions | [920](decisions/0920-named-sessions.md) | current |
 | `await` counts the workers that it sees | [1300](decisions/1300-await-counts-all.md) | superseded by [4100](decisions/4100-workers-are-declared.md) |
 | Workers are declared | [4100](decisions/4100-workers-are-declared.md) | current |
 | A free lease goes to the first waiter | [4250](decisions/4250-a-free-name-goes-to-the-first-waiter.md) | current |
-| **Testing** | | |
+| **Code and tests** | | |
+| Layers that a test enforces | [5000](decisions/5000-the-layout.md) | current |
 | The simulators, and real nodes in virtual time | [22](decisions/0022-simulator.md), [137](decisions/0137-a-simulator-that-predicts.md), [950](decisions/0950-tests-in-virtual-time.md) | current |
