@@ -15,6 +15,9 @@ const (
 	// leadStep is 99 days of the clock. There is room for 64 such steps below lastStep, and later restores only jump.
 	leadStep stream.ClientID = 1 << 45
 	lastStep                 = format7Lead / 2
+	// returnLead is for a restore from a history of format 7 to a block of an earlier format, whose lead that history
+	// no longer knows. It is one of the steps, and leaves half of them for the restores before it.
+	returnLead = lastStep / 2
 )
 
 // ClientLeadIn returns the ClientLead of a history once a format is in force.
@@ -32,6 +35,9 @@ func (p Past) leadFor(draft Bootstrap) stream.ClientID {
 		format = draft.Opener.Format
 	}
 	lead := draft.ClientLeadIn(format)
+	if format < stream.Format7 && lead >= format7Lead {
+		lead = returnLead
+	}
 	for _, earlier := range p {
 		if theirs := earlier.ClientLead(); theirs < format7Lead || lead >= format7Lead {
 			lead = max(lead, theirs)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -49,8 +50,9 @@ type Reader struct {
 	// index that the node has not passed on, after the block with this number.
 	applied       Latest
 	handed, block uint64
-	// lastHanded is the position after that block, also in an earlier call.
-	lastHanded Position
+	// lastHanded is the index after that block, also in an earlier call, and lineage is that block's.
+	lastHanded uint64
+	lineage    history.Lineage
 	// sent says when it was handed each command, and backlog has the stream's times of the inherited ones.
 	sent, backlog timeline
 
@@ -75,7 +77,7 @@ func (r *Reader) Handed(block *stream.Signed) {
 	r.turn(now, false)
 	if block != nil {
 		r.handed, r.block = block.NextIndex(), block.Number
-		r.lastHanded = Position{Index: r.handed, Epoch: block.EpochNumber()}
+		r.lastHanded, r.lineage = r.handed, history.Of(block)
 		r.sent.add(now, r.handed)
 		r.date(block.Header)
 	}
@@ -141,10 +143,10 @@ func (r *Reader) date(block stream.Header) {
 // Applied says that the application is done with all before a position.
 func (r *Reader) Applied(next Position) { r.applied.Store(next) }
 
-// withEpoch takes an application that gives no epoch to be in that of what it was handed.
+// withEpoch takes an application that gives no epoch to be in the history of what it was handed.
 func (r *Reader) withEpoch(at Position) Position {
-	if at.Epoch == 0 && at.Index <= r.lastHanded.Index {
-		at.Epoch = r.lastHanded.Epoch
+	if at.Epoch == 0 && at.Index <= r.lastHanded {
+		at.Epoch = r.lineage.Epoch.NumberBefore(r.lineage.Branch, at.Index)
 	}
 	return at
 }

@@ -1,9 +1,13 @@
 package progress
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 var copied = Subscriber{Name: "app", Holder: "ada", Instance: 7}
@@ -79,6 +83,36 @@ func TestALoneProcessGetsItsYesHoweverItAsks(t *testing.T) {
 			r.report(copied, Position{Index: next + 20, Epoch: 1})
 			if r.yesUpTo() != next+19 {
 				r.t.Fatalf("seed %d: it has applied %d, and the standing is %v", seed, next+19, r.Standing("app"))
+			}
+		})
+	}
+}
+
+func TestALoneProcessIsNotSharedByARequestThatComesLate(t *testing.T) {
+	var failure error
+	run(t, func(r *rig) {
+		next := r.readPage(r.readPage(1, 10), 10)
+		r.readPage(1, 10) // It had given this one up.
+		next = r.readPage(next, 10)
+		time.Sleep(MissedAfter + repeatsApart)
+		r.readPage(next, 1)
+		if r.yesUpTo() != next-1 {
+			failure = errors.New("it gets no yes")
+		}
+	})
+	knownbug.Always(t, "`await` can take one worker without an id for two", failure)
+}
+
+func TestAPositionWithoutAnEpochGetsThatOfItsOwnLastCommand(t *testing.T) {
+	const founded, blackout = 1 << 20, 2 << 20
+	for from, want := range map[uint64]uint64{4: founded, 5: founded, 6: blackout} {
+		run(t, func(r *rig) {
+			handed := block(6)
+			handed.Epoch = stream.Epoch{Number: founded, FirstIndex: 1}
+			handed.Branch = stream.Branch{Number: blackout, FirstIndex: 5, FirstBlock: 5}
+			r.open(copied, Position{Index: from}).Handed(handed)
+			if got := r.Standing("app").GetEpoch(); got != want {
+				t.Errorf("before index %d it has the epoch %d, want %d", from, got, want)
 			}
 		})
 	}

@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/client/remote"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 func isOutdated(err error) bool {
@@ -77,6 +80,67 @@ func TestACloneThatLacksReportedCommandsReleasesNone(t *testing.T) {
 			}
 		}
 		c.must(c.wrongExpiry())
+	})
+}
+
+func TestTheLastReportCountsUntilTheFirstToken(t *testing.T) {
+	between := map[string]func(*cluster){
+		"blackout": func(c *cluster) { c.blackout() },
+		"finalize": func(c *cluster) { c.must(c.cores[0].Decide(c.ctx, metadata.Finalize{Format: stream.Format7})) },
+	}
+	for name, event := range between {
+		virtual.Run(t, name, func(t *testing.T) {
+			c, original := newCoreIn(t, stream.Format6), new(archivetest.Store)
+			c.archiveOnce(original)
+			cloned := clone{copyOf(original), original, ""}
+			c.submitApart(c.dial(), 3)
+			c.archiveOnce(original)
+			event(c)
+			c.submitApart(c.dial(), 3)
+			c.outliveRetention()
+			if err := c.archiveAs("archiver", "main", cloned); !isOutdated(err) {
+				t.Errorf("the clone's writer says %v", err)
+			}
+			c.must(c.wrongExpiry())
+			c.archiveOnce(original)
+		})
+	}
+}
+
+func TestACloneThatWasOutdatedBeforeARestoreReleasesNoCommands(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCluster(t, 1), new(archivetest.Store)
+		c.archiveOnce(original)
+		cloned := clone{copyOf(original), original, ""}
+		c.submitApart(c.dial(), 3)
+		backup := c.backUp()
+		c.archiveOnce(original)
+		c.restoreAndGoOn(backup)
+		c.outliveRetention()
+		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
+		failure = c.wrongExpiry()
+	})
+	knownbug.Always(t, cloneIssue, failure)
+}
+
+// The cluster was restored elsewhere, and nobody can tell these cores.
+func TestTheFollowerOfAReplacedHistoryLeavesTheTokenAlone(t *testing.T) {
+	const receipt, token = "00000000000000000002-00009000000000000000.receipt", "tokens/00009000000000000000-00000000000000000002_NEW"
+	virtual.Test(t, func(t *testing.T) {
+		c, objects, ended := newCluster(t, 1), new(archivetest.Store), make(chan error, 1)
+		c.followAside(objects, ended)
+		time.Sleep(5 * time.Second)
+		stored := objects.Objects()
+		stored[receipt], stored[token] = nil, nil
+		objects.SetObjects(stored)
+		time.Sleep(20 * time.Second)
+		if _, kept := objects.Objects()[token]; !kept {
+			t.Error("it has deleted the new history's token")
+		}
+		if len(ended) == 0 || !isRefusal(<-ended) {
+			t.Error("it is not refused")
+		}
 	})
 }
 

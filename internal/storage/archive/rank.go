@@ -42,6 +42,11 @@ func (e *epoch) rivalsOf(head Head) []branchName {
 	})
 }
 
+// goesBeyond reports whether the archive has an epoch that replaces another.
+func (a *Archive) goesBeyond(folder epochFolder) bool {
+	return slices.ContainsFunc(a.epochs, func(e epochFolder) bool { return e.compare(folder) > 0 })
+}
+
 // checkRank sees to it that readers of the archive get the cores' history, or refuses to go on. It overrules neither
 // a restore, which the authority has ranked, nor another writer.
 func (s *session) checkRank(ctx context.Context) error {
@@ -54,7 +59,7 @@ func (s *session) checkRank(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	replaced := a.epochs[len(a.epochs)-1].compare(s.epochFolder) > 0 || slices.Contains(s.undone, branchOf(s.head.Last))
+	replaced := a.goesBeyond(s.epochFolder) || slices.Contains(s.undone, branchOf(s.head.Last))
 	rivals := s.rivalsOf(s.head)
 	if !replaced && len(rivals) == 0 {
 		return nil

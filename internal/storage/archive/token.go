@@ -103,6 +103,14 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The token of a history that has replaced this one must stay. If that was listed, its epoch is there by now.
+	a, err := openOrEmpty(ctx, s.store)
+	if err != nil {
+		return err
+	}
+	if a.goesBeyond(s.epochFolder) {
+		return errOtherHistory
+	}
 	last := token(standing.Token)
 	if last == "" && len(stored) > 0 { // The archive was moved, or registered anew.
 		last = slices.Max(stored)
