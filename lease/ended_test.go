@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
 
@@ -192,4 +193,26 @@ func TestAClaimThatIsHeldUpUntilItsAttemptIsForgottenTakesNothing(t *testing.T) 
 			t.Errorf("a new attempt gets %v", err)
 		}
 	})
+}
+
+func TestAHeldUpClaimFromAFastClockTakesNothing(t *testing.T) {
+	var failure error
+	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+		s.progress.Time = time.Now().Add(-time.Minute) // by the cores' clocks
+		endedAt := s.progress.Time.Add(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		s.cut.Store(true)
+		_, _ = client.Claim(ctx, lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "5c1e"})
+
+		forgotten := fmt.Appendf(nil, `{"format7":true,"leases":[],"ended":{"undated":{"horizon":%d}}}`, endedAt.UnixMilli()+1)
+		if err := s.table.UnmarshalJSON(forgotten); err != nil {
+			t.Fatal(err)
+		}
+		s.resume()
+		if l, held := s.lease(); held {
+			failure = fmt.Errorf("it has got %+v", l)
+		}
+	})
+	knownbug.Always(t, "A fast clock can let a held-up lease request through", failure)
 }

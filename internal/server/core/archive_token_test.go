@@ -124,6 +124,37 @@ func TestACloneThatWasOutdatedBeforeARestoreReleasesNoCommands(t *testing.T) {
 	knownbug.Always(t, cloneIssue, failure)
 }
 
+func TestACloneOfAnIdleArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCoreIn(t, stream.Format6), new(archivetest.Store)
+		c.archiveOnce(original)
+		cloned := clone{copyOf(original), original, ""}
+		c.archiveOnce(original)
+		c.submitApart(c.dial(), 6)
+		c.outliveRetention()
+		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
+		failure = c.wrongExpiry()
+	})
+	knownbug.Always(t, cloneIssue, failure)
+}
+
+func TestACloneThatIsMountedUnderAFollowerReleasesNoCommands(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		c.followAside(objects, make(chan error, 1)) // It may refuse.
+		time.Sleep(5 * time.Second)
+		cloned := objects.Objects()
+		time.Sleep(20 * time.Second)
+		objects.SetObjects(cloned)
+		c.submitApart(c.dial(), 6)
+		c.outliveRetention()
+		failure = c.wrongExpiry()
+	})
+	knownbug.Always(t, cloneIssue, failure)
+}
+
 // The cluster was restored elsewhere, and nobody can tell these cores.
 func TestTheFollowerOfAReplacedHistoryLeavesTheTokenAlone(t *testing.T) {
 	const receipt, token = "00000000000000000002-00009000000000000000.receipt", "tokens/00009000000000000000-00000000000000000002_NEW"

@@ -37,7 +37,7 @@ func (c *cluster) first(from tidewater.Reader, at tidewater.Position) (tidewater
 
 // rename has two cores of three commit a command. A blackout then costs the first its disk, and
 // comes before the second has synced the block. It returns the position after the command, and the lost disk.
-func (c *cluster) rename() (stored tidewater.Position, lost faultfs.Snapshot) {
+func (c *cluster) rename(justBefore ...func()) (stored tidewater.Position, lost faultfs.Snapshot) {
 	c.t.Helper()
 	c.stop(1, 2)
 	var (
@@ -57,6 +57,9 @@ func (c *cluster) rename() (stored tidewater.Position, lost faultfs.Snapshot) {
 	last, err := c.first(c.subscriber(c.addresses[0]).Reader, tidewater.From(uint64(len(c.committed))))
 	c.must(err)
 	c.backUp()
+	for _, step := range justBefore {
+		step()
+	}
 	c.stop(0, 1)
 	lost = c.disks[0].Snapshot(dataDir)
 	for _, files := range slices.Backward(copies) {

@@ -116,6 +116,25 @@ func TestNoCommandThatComesBackUnderANewEpochIsCalledUndone(t *testing.T) {
 	})
 }
 
+func TestNoReadIndexOfCommandsThatComeBackUnderANewEpochIsCalledUndone(t *testing.T) {
+	var needless error
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		c.advance()
+		var at tidewater.Position
+		c.rename(func() {
+			var err error
+			at, err = c.dial().ReadIndex(c.ctx)
+			c.must(err)
+		})
+		c.submitApart(c.dial(), 1)
+		if _, err := c.first(c.subscriber(c.addresses[0]).Reader, at); errors.As(err, new(*tidewater.EpochError)) {
+			needless = err
+		}
+	})
+	knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks", needless)
+}
+
 func TestAwaitCallsNoCommandUndoneThatComesBackUnderANewEpoch(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)

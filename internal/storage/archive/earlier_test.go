@@ -1,10 +1,12 @@
 package archive_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -37,6 +39,18 @@ func TestVerifyNoticesBeforeFinalizeThatACopyLacksAllOfAnEpoch(t *testing.T) {
 	if b.writeUnregistered() == nil && b.verify().Err() == nil && b.history().Oldest.NextIndex > 1 {
 		t.Errorf("the writer and verify pass an archive that now begins at %d", b.history().Oldest.NextIndex)
 	}
+}
+
+// The archive records no retention, so none has removed the epoch.
+func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpoch(t *testing.T) {
+	b := newRestoredBed(t, stream.Format6)
+	rest := firstEpoch + `(.receipt|/(manifest|starts|end|blocks|checkpoints|snapshots|gaps))`
+	b.store.SetObjects(cutCopies(b.store.Objects(), rest)[" "+rest])
+	var failure error
+	if b.verify().Err() == nil {
+		failure = errors.New("verify passes it")
+	}
+	knownbug.Always(t, "`verify` passes a copy that has only the object `witnessed` of its first epochs", failure)
 }
 
 func TestVerifyMissesNoEpochThatTheRetentionHasRemoved(t *testing.T) {

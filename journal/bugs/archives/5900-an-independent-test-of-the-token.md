@@ -13,6 +13,9 @@ A model that had written none of the code tested commit 4bea9df0 with the real p
 | One worker without an id is `shared`, if a `Read` that it has given up arrives after later ones | Journal 5200 takes these calls for proof of two processes | Marked |
 | A store that is read-only or has no inodes left stops trims of what it already has. v0.5.0 made them | No token can be stored. A folder that only lacks bytes still takes one | In the manual |
 
+The remainders that entries 5100, 5102, 5103 and 5201 name, but do not prove to be necessary, each got a marked test: equal copies before `finalize`, a clone under a running
+writer, a read index from just before a crash, a copy with only `witnessed` of an epoch, and a lease call from a fast clock.
+
 ## Options that were not taken
 
 - **Delete only tokens of a lower rank.** One from a wrong clock would then stay, and let every later clone pass.
