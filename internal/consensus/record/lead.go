@@ -28,6 +28,14 @@ func (c Bootstrap) ClientLeadIn(format stream.Format) stream.ClientID {
 	return c.ClientLead()
 }
 
+// ClientLeadBackIn returns the lead from which a restore of a history goes on, if it ends at a block of a format.
+func (c Bootstrap) ClientLeadBackIn(format stream.Format) stream.ClientID {
+	if format < stream.Format7 && c.ClientLead() >= format7Lead {
+		return returnLead
+	}
+	return c.ClientLead()
+}
+
 // leadFor returns the ClientLead of a draft's history. An empty log reaches the latest format before it serves.
 func (p Past) leadFor(draft Bootstrap) stream.ClientID {
 	format := stream.Latest
@@ -35,9 +43,6 @@ func (p Past) leadFor(draft Bootstrap) stream.ClientID {
 		format = draft.Opener.Format
 	}
 	lead := draft.ClientLeadIn(format)
-	if format < stream.Format7 && lead >= format7Lead {
-		lead = returnLead
-	}
 	for _, earlier := range p {
 		if theirs := earlier.ClientLead(); theirs < format7Lead || lead >= format7Lead {
 			lead = max(lead, theirs)

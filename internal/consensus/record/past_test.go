@@ -217,8 +217,10 @@ func TestHistoriesThatKnowNothingOfEachOtherShareNoClientID(t *testing.T) {
 // An archive's newest history is the parent of such a restore, although that ends in a block of an earlier one.
 func TestARestoreToBeforeFinalizeLeavesTheLeadOfFormat7Alone(t *testing.T) {
 	finalized := next(t, nil, offersOf(restoreOf(ofLastRelease, stream.Format7), day1))
+	draft := restoreOf(finalized, stream.Format6)
+	draft.Opener.LastClient += finalized.ClientLeadBackIn(stream.Format6) - finalized.ClientLead()
 	for _, past := range []record.Past{nil, {finalized}} {
-		back := next(t, past, offersOf(restoreOf(finalized, stream.Format6), day1.Add(time.Hour)))
+		back := next(t, past, offersOf(draft, day1.Add(time.Hour)))
 		lead, days := back.ClientLeadIn(stream.Format6), stream.DrawEpoch(day1.AddDate(0, 0, 99), 0)-stream.DrawEpoch(day1, 0)
 		if lead < stream.ClientID(days) || lead+stream.ClientID(days) > finalized.ClientLead() {
 			t.Errorf("the lead %d is near 0 or %d", lead, finalized.ClientLead())

@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
 	"tidewater.example/tidewater/internal/storage/store"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // amidBlock returns a command that has another after it in its block.
@@ -55,6 +57,25 @@ func TestASnapshotIsTakenWhereARestoreHasCutItsBlock(t *testing.T) {
 		_, err = c.dial().PublishSnapshot(c.ctx, cutOff, strings.NewReader("undone"))
 		if undo, told := errors.AsType[*tidewater.EpochError](err); !told || undo.FirstIndex != last.Index+1 {
 			t.Errorf("a snapshot of the command after the cut gave %v", err)
+		}
+	})
+}
+
+func TestARestoreToBeforeFinalizeTakesNoLeadOfFormat7(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCoreIn(t, stream.Format6)
+		c.submitApart(c.dial(), 2)
+		c.must(c.cores[0].Decide(c.ctx, metadata.Finalize{Format: stream.Format7}))
+		c.submitApart(c.dial(), 1)
+		c.restoreAndGoOn(c.backUp())
+		c.backUp()
+		id := store.Identity{Cluster: c.authority.Cluster(), Cores: 1}
+		report, err := restoretest.Run(restore.Restore{
+			Cluster: id.Cluster, FS: c.disks[0], Dir: "/back", ID: id, Consent: restore.Refuse, Until: restore.Until{Index: 1},
+		}, "/backup")
+		c.must(err)
+		if lead := report.Bootstrap.ClientLead(); lead >= 1<<52 {
+			t.Errorf("the draft has the lead %d", lead)
 		}
 	})
 }

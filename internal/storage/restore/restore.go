@@ -77,7 +77,7 @@ func (j *job) run(ctx context.Context) (_ store.Report, err error) {
 		}
 	}
 	parent := j.parts[0].Report.Bootstrap
-	report, err := j.draft.End(j.last, parent.Epoch.Restored(j.shared().NextIndex), parent.ClientLead(), j.legacy())
+	report, err := j.draft.End(j.last, parent.Epoch.Restored(j.shared().NextIndex), parent.ClientLeadBackIn(j.last.Format), j.legacy())
 	if err != nil {
 		return store.Report{}, err
 	}

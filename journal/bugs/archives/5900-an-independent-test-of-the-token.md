@@ -20,6 +20,7 @@ writer, a read index from just before a crash, a copy with only `witnessed` of a
 
 - **Delete only tokens of a lower rank.** One from a wrong clock would then stay, and let every later clone pass.
 - **Look for a later epoch only beside a token of a higher rank.** A blackout gives the old history the higher one.
+- **Lower the lead in `found`.** That was tried first, and broke the test that ids rise over all histories which the authority recalls. The wrong lead comes from `restore`, so it is mended there.
 - **Ask for more proof before `shared`.** The late request equals the one page of a second process that then dies. That would trade a no, which says what to do, for a wrong yes.
 - **Void the token's rank rule at a restore.** The restored log cannot know which copy was the newest. A restore from the archive could record its newest token, but one from a backup could not.
 
