@@ -115,6 +115,7 @@ func (m *Machine) bestRoute(offers []Offer, lane int, cursor Position, since uin
 func (p *Peer) quote(q Quote, lane, more int) Quote {
 	s := &p.Status
 	q.Load, q.Laggards, q.Share, q.Most = s.Load+100*more, s.Laggards+more, s.Share, s.Most
+	q.HasGuests = s.HasGuests
 	q.Away = !p.Source && s.Load > 0 && lane != s.Home && !s.IsHub()
 	return q
 }

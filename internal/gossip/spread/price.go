@@ -65,7 +65,8 @@ func chargeForLoad(q gossip.Quote) float64 {
 	load := float64(q.Load) / float64(max(q.Share, 1))
 	charge := loadCurve(load) * (1 + fullStiffness*math.Pow(fullness, 4))
 	// Relays pay much for a place at a source. On the logarithm alone, they would stay there long after a fault.
-	if len(q.Path) == 1 {
+	// But guests whose hubs have died have nowhere else to go.
+	if len(q.Path) == 1 && !q.HasGuests {
 		charge += max(load-heavyLoad, 0) / (heavyLoad - freeLoad)
 	}
 	if q.Away || q.Share < weakShare {

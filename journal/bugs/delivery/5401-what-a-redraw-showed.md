@@ -51,3 +51,8 @@ Uplinks that narrow twentyfold, on 30 seeds, of which 10 were late. All of these
 | Both | 9 |
 
 In the herd, the relays that hold others up feed 6 lanes where they can carry 6.0 to 6.1, so they make up no backlog.
+
+## The source's charge, among guests
+
+It first applied to every source, and draw 68 of a firm, whose hubs all die, was then late on 10 seeds of 10, for 2. The charge had outgrown that for
+another zone. Sources with guests are now exempt, which gives 5 of 10. Without guests the charge has no bound yet.
