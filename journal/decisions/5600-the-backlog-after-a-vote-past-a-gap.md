@@ -39,3 +39,14 @@ The first four rows had an absence of 6 s, and the rest one of 4 s. The third an
 **Tried and dropped.** Setting the window back once, when the core begins to vote. The blocks that were still on their way reported the old flight, and it was back at 5 MB at once.
 
 **Safety.** No rule of voting changes. A core only asks for more batches, and sooner: 32 MiB at most.
+
+## On real processes
+
+The whole scenario on an otherwise idle machine with 32 AMD EPYC threads, logs in memory, cbfc9045 and 5fa72d3f in turn. Times are in ms. No run broke a promise.
+
+| | v0.5.0 | 5fa72d3f | target |
+|---|---|---|---|
+| p99 from submit to delivery | 29,622; 27,394; 25,035 | 340; 422; 401 | 600, met |
+| Longest commit gap | 19,652; 19,210; 19,123 | 464; 478; 487 | 1,000, met |
+| Longest from submit to delivery | 30,328; 28,826; 27,371 | 715; 820; 848 | |
+| A core's peak memory, MiB | 463; 467; 469 | 803; 726; 787 | 1,024, met |
