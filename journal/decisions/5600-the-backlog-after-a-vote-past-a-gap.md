@@ -50,3 +50,16 @@ The whole scenario on an otherwise idle machine with 32 AMD EPYC threads, logs i
 | Longest commit gap | 19,652; 19,210; 19,123 | 464; 478; 487 | 1,000, met |
 | Longest from submit to delivery | 30,328; 28,826; 27,371 | 715; 820; 848 | |
 | A core's peak memory, MiB | 463; 467; 469 | 803; 726; 787 | 1,024, met |
+
+The variants ran only at a tenth of the rates, with six receivers, on processors for which work waited 89 to 92% of the time. One run each, and no promise was broken.
+So their delays say little, and their memory says nothing of the full rate.
+
+| variant | longest gap | p99 | a core's memory, MiB |
+|---|---|---|---|
+| An absence of 5 minutes | 666 | 848, **missed** | 288 |
+| One core is away for 40 s, which is long enough to be set aside | 1,389, **missed** | 1,327, **missed** | 244 |
+
+In virtual time, at half the rates and after 22 s, the second had a gap of 209 to 238 ms, and no commit took over 318 ms.
+
+**Not traced.** At 12,000 commands a second on saturated processors, with 77c17c32, some clients of the second variant waited 10 s to get into a batch. A core that is
+cut off for an instant starts its clients' window over at 32 KiB, and grows it slowly while commits meet a queue. That would explain it.
