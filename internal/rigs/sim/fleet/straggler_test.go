@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -32,55 +31,77 @@ load: {clients: 1, sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 4000
 // The busiest relay's line or host is cut down to a share of what the stream needs:
 // its bytes, or the processor time of a receiver that does not relay.
 func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) {
-	for resource, shares := range map[Resource][]float64{Lines: {0.25, 0.5, 0.9}, Processors: {0.5, 0.9, 0.25}} {
-		for i, share := range shares {
-			t.Run(fmt.Sprint(resource, "/", share), func(t *testing.T) {
-				t.Parallel()
-				s, err := scenario.Parse(fmt.Appendf(nil, stragglerScenario, 1+i))
-				if err != nil {
-					t.Fatal(err)
-				}
-				f, err := newFleet(s, Options{LateUntil: s.Duration})
-				if err != nil {
-					t.Fatal(err)
-				}
-				receivers := f.nodes[len(f.cores):]
-				f.runUntil(f.start)
-				before := f.blockBytesRead(receivers[0])
-				for _, n := range receivers {
-					n.worked = 0
-				}
-				f.runUntil(f.start + calmTime)
-				rate := (f.blockBytesRead(receivers[0]) - before) / calmTime.Seconds()
-				slow := slices.MaxFunc(receivers, func(a, b *node) int { return cmp.Compare(a.worked, b.worked) })
-				if resource == Lines {
-					slow.down.setMbit(share * rate * 8 / 1e6)
-				} else {
-					leaf := slices.MinFunc(receivers, func(a, b *node) int { return cmp.Compare(a.worked, b.worked) })
-					slow.host.processors = share * leaf.worked.Seconds() / calmTime.Seconds()
-				}
+	for i, share := range []float64{0.5, 0.9, 0.25} {
+		t.Run(fmt.Sprint(Processors, "/", share), func(t *testing.T) {
+			t.Parallel()
+			if used := straggle(t, Processors, share, 1+i); used < 0.9 {
+				t.Errorf("it got %.0f%% of what it can carry", 100*used)
+			}
+		})
+	}
+	// On a line, a run now and then loses some to moves. Journal 5401 has the rate beside that of v0.5.0.
+	var used [3][4]float64
+	t.Run(string(Lines), func(t *testing.T) {
+		t.Parallel()
+		t.Cleanup(func() {
+			all := slices.Sorted(slices.Values(slices.Concat(used[0][:], used[1][:], used[2][:])))
+			if all[0] < 0.85 || all[1] < 0.9 {
+				t.Errorf("of what it can carry, it got %.2f", used)
+			}
+		})
+		for i, share := range []float64{0.25, 0.5, 0.9} {
+			for seed := range used[i] {
+				t.Run(fmt.Sprint(share, "/", seed+1), func(t *testing.T) {
+					t.Parallel()
+					used[i][seed] = straggle(t, Lines, share, seed+1)
+					t.Logf("it got %.0f%%", 100*used[i][seed])
+				})
+			}
+		}
+	})
+}
 
-				f.runUntil(f.Now() + calmTime) // it still relays at first
-				before, began := f.blockBytesRead(slow), f.Now()
-				f.runUntil(f.stop)
-				used := (f.blockBytesRead(slow) - before) / (f.Now() - began).Seconds() / (share * rate)
-				if resource == Lines && share == 0.25 && used >= 0.85 && used < 0.9 {
-					knownbug.Sometimes(t, "A receiver on far too narrow a line wastes some of it", fmt.Errorf("it got %.0f%%", 100*used))
-				} else if used < 0.9 {
-					t.Errorf("it got %.0f%% of what it can carry", 100*used)
-				}
-				if len(f.violations) > 0 {
-					t.Error(f.violations)
-				}
-				for _, n := range receivers {
-					wait := max(time.Duration(n.waits.Max())*time.Microsecond, f.Now()-f.blocks[n.number-1].at)
-					if n != slow && wait > stream.DeliveryDeadline {
-						t.Errorf("%s waited %v", n.Name, wait)
-					}
-				}
-			})
+// straggle checks that nobody else is late, and returns the part that the slow receiver gets of what it can carry.
+func straggle(t *testing.T, resource Resource, share float64, seed int) (used float64) {
+	t.Helper()
+	s, err := scenario.Parse(fmt.Appendf(nil, stragglerScenario, seed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := newFleet(s, Options{LateUntil: s.Duration})
+	if err != nil {
+		t.Fatal(err)
+	}
+	receivers := f.nodes[len(f.cores):]
+	f.runUntil(f.start)
+	before := f.blockBytesRead(receivers[0])
+	for _, n := range receivers {
+		n.worked = 0
+	}
+	f.runUntil(f.start + calmTime)
+	rate := (f.blockBytesRead(receivers[0]) - before) / calmTime.Seconds()
+	slow := slices.MaxFunc(receivers, func(a, b *node) int { return cmp.Compare(a.worked, b.worked) })
+	if resource == Lines {
+		slow.down.setMbit(share * rate * 8 / 1e6)
+	} else {
+		leaf := slices.MinFunc(receivers, func(a, b *node) int { return cmp.Compare(a.worked, b.worked) })
+		slow.host.processors = share * leaf.worked.Seconds() / calmTime.Seconds()
+	}
+
+	f.runUntil(f.Now() + calmTime) // it still relays at first
+	before, began := f.blockBytesRead(slow), f.Now()
+	f.runUntil(f.stop)
+	used = (f.blockBytesRead(slow) - before) / (f.Now() - began).Seconds() / (share * rate)
+	if len(f.violations) > 0 {
+		t.Error(f.violations)
+	}
+	for _, n := range receivers {
+		wait := max(time.Duration(n.waits.Max())*time.Microsecond, f.Now()-f.blocks[n.number-1].at)
+		if n != slow && wait > stream.DeliveryDeadline {
+			t.Errorf("%s waited %v", n.Name, wait)
 		}
 	}
+	return used
 }
 
 func (f *fleet) blockBytesRead(n *node) (bytes float64) {

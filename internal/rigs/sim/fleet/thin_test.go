@@ -27,7 +27,7 @@ func TestGreetingsAndHeartbeatsLeaveThinUplinksFree(t *testing.T) {
 	t.Parallel()
 	const longestKnown = 2500 * time.Millisecond
 	var jams []error
-	for seed := 1; seed <= 4; seed++ {
+	for seed := 1; seed <= 40; seed++ {
 		s, err := scenario.Parse(fmt.Appendf(nil, thinUplinks, seed))
 		if err != nil {
 			t.Fatal(err)
