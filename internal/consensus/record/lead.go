@@ -15,12 +15,23 @@ const (
 	// leadStep is 99 days of the clock. There is room for 64 such steps below lastStep, and later restores only jump.
 	leadStep stream.ClientID = 1 << 45
 	lastStep                 = format7Lead / 2
+	// returnLead is for a restore from a history of format 7 to a block of an earlier format, whose lead that history
+	// no longer knows. It is one of the steps, and leaves half of them for the restores before it.
+	returnLead = lastStep / 2
 )
 
 // ClientLeadIn returns the ClientLead of a history once a format is in force.
 func (c Bootstrap) ClientLeadIn(format stream.Format) stream.ClientID {
 	if format >= stream.Format7 {
 		return max(c.ClientLead(), format7Lead)
+	}
+	return c.ClientLead()
+}
+
+// ClientLeadBackIn returns the lead from which a restore of a history goes on, if it ends at a block of a format.
+func (c Bootstrap) ClientLeadBackIn(format stream.Format) stream.ClientID {
+	if format < stream.Format7 && c.ClientLead() >= format7Lead {
+		return returnLead
 	}
 	return c.ClientLead()
 }
