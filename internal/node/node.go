@@ -107,7 +107,7 @@ func New(cfg Config) (*Node, error) {
 		logQueue: logQueue,
 		zone:     cmp.Or(cfg.Zone, self.Zone),
 		started:  time.Now(),
-		sessions: quota.NewConnections(limits),
+		sessions: quota.NewConnections(limits, self.Role),
 		handlers: map[Protocol]func(*transport.Conn){},
 	}
 	n.revocations = revocation.Open(cfg.Credentials, n.sessions, cfg.DataDir, n.log)

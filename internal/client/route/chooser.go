@@ -45,6 +45,8 @@ type Chooser struct {
 	since, timelyAt time.Duration
 	// wokeAt is when the client last came out of a stall of its own.
 	wokeAt time.Duration
+	// resumedAt is the same for a stall that could pass for a dead link. On a busy machine every timer is a little late.
+	resumedAt time.Duration
 	// fruitless counts moves since a command was last answered at its first
 	// attempt. Each doubles every wait.
 	fruitless int
@@ -165,6 +167,9 @@ func (c *Chooser) Plan(now time.Duration, work Work) Plan {
 	if now > c.plan.Wake+c.slack() {
 		c.wokeAt = now
 	}
+	if now > c.plan.Wake+leastGrace/2 {
+		c.resumedAt = now
+	}
 	c.now, c.since, c.plan = now, work.Since, Plan{Wake: now + lasting}
 	c.uplink.bytes = work.Bytes
 	c.keepInTouch()
@@ -204,7 +209,7 @@ func (c *Chooser) unansweredFor(core int, least time.Duration) bool {
 	if core == c.use {
 		patience = max(patience, c.uplink.allowance())
 	}
-	return k.pinging && c.reached(max(k.quietSince(), c.wokeAt)+max(least, 2*patience))
+	return k.pinging && c.reached(max(k.quietSince(), c.resumedAt)+max(least, 2*patience))
 }
 
 func (c *Chooser) drop(core int) {

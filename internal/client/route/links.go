@@ -190,6 +190,10 @@ func (c *Chooser) addLinks(want int, stranded bool) {
 	if stranded && c.someRefuse() { // Commands are refused only when every core has had its say.
 		want = len(c.cores)
 	}
+	if stranded && l.kept.Len() >= want && c.mayDialExtra(l.kept.Len()-want) {
+		// Near cores fail together. So many include one that works, which one by one would take seconds to find.
+		want = max(want, mostUnanswered)
+	}
 	for l.kept.Len() < want || (stranded || l.kept.Len() == want) && c.mayDialExtra(l.kept.Len()-want) {
 		next := c.nextToDial()
 		if next == None {

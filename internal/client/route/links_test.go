@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/client/route"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/sim"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // dialer runs one Chooser against model cores to which it has only the links that it keeps, in virtual time.
@@ -18,6 +20,8 @@ type dialer struct {
 	cores   []*dialedCore
 	plan    route.Plan
 	wakeAt  time.Duration
+	// timerLag is the share of its wait by which the client's timer fires late.
+	timerLag float64
 
 	waiting  []time.Duration // when each unanswered command was submitted
 	answered uint64
@@ -178,7 +182,7 @@ func (d *dialer) steer() {
 	}
 	if wake := d.plan.Wake; d.wakeAt <= now || wake < d.wakeAt {
 		d.wakeAt = wake
-		d.events.After(wake-now, func() {
+		d.events.After(wake-now+time.Duration(d.timerLag*float64(wake-now)), func() {
 			if d.wakeAt == wake {
 				d.steer()
 			}
@@ -252,7 +256,7 @@ func TestNoClientWaitsForADialWhenItsCoreFails(t *testing.T) {
 
 func TestAClientLeavesARegionThatFails(t *testing.T) {
 	for name, fault := range faults {
-		for gap, limit := range map[time.Duration]time.Duration{2 * ms: 200 * ms, 300 * ms: 1500 * ms} {
+		for gap, limit := range map[time.Duration]time.Duration{2 * ms: 200 * ms, 300 * ms: 900 * ms} {
 			for seed := range uint64(20) {
 				d := settled(seed, gap)
 				for core := range 3 {
@@ -271,10 +275,40 @@ func TestAClientLeavesARegionThatFails(t *testing.T) {
 	}
 }
 
+func TestAClientOnABusyMachineLeavesARegionThatHangs(t *testing.T) {
+	for seed := range uint64(20) {
+		d := settled(seed, time.Second)
+		d.timerLag = 0.1
+		for core := range 3 {
+			faults["hangs"](d, core)
+		}
+		if d.run(2200 * ms); len(d.waiting) > 0 || d.worst > time.Second {
+			t.Errorf("seed %d: a wait of %v, and %d commands still wait", seed, d.worst, len(d.waiting))
+		}
+	}
+}
+
+func TestAClientThatReachesOneCoreFindsItInTime(t *testing.T) {
+	var failure error
+	for seed := range uint64(20) {
+		d := settled(seed, time.Second)
+		for core := range 6 {
+			faults["hangs"](d, core)
+		}
+		if d.run(time.Minute); len(d.waiting) > 1 {
+			t.Errorf("seed %d: it never finds the core", seed)
+		}
+		if d.worst > stream.DeliveryDeadline {
+			failure = fmt.Errorf("seed %d: a wait of %v", seed, d.worst)
+		}
+	}
+	knownbug.Always(t, "A quiet client is slow to get past silent cores", failure)
+}
+
 func TestANewClientGetsPastThreeHungCores(t *testing.T) {
 	d := newDialer(1, func(i int, k *dialedCore) { k.hung = i < 3 })
 	d.submit()
-	if d.run(1200 * ms); d.answered != 1 {
+	if d.run(500 * ms); d.answered != 1 {
 		t.Errorf("no answer after %d dials", d.dials)
 	}
 }

@@ -135,6 +135,7 @@ func Start(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	if learns {
+		config.Network = cmp.Or(config.Network, transport.FromEnvironment())
 		config.Open = framedOpener(ctx, credentials, config.Network, len(config.Cores))
 	}
 	c := &Client{
@@ -150,7 +151,7 @@ func Start(config Config) (*Client, error) {
 		c.links = append(c.links, l)
 		c.running.Go(func() { c.connect(ctx, l, config.Open, config.Denied) })
 		if learns && max(len(config.Cores), len(c.links)) > route.LeastLinks {
-			c.running.Go(func() { c.probe(ctx, l.place, address, cmp.Or[transport.Network](config.Network, transport.TCP{})) })
+			c.running.Go(func() { c.probe(ctx, l.place, address, config.Network) })
 		} else { // There is no choice to make, or no way to measure.
 			c.policy.Probed(time.Since(c.started), l.place, 0, false)
 		}

@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
-	"syscall"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -102,13 +99,11 @@ func framedOpener(life context.Context, credentials *identity.Credentials, netwo
 	return func(ctx context.Context, address string) (Stream, error) {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		var reachedAt time.Time
-		dialing = transport.OnReached(dialing, func() { reachedAt = time.Now() })
 		dialing = transport.ReachWithin(dialing, reachTimeout)
 		conn, learning, err := node.DialLearning(dialing, credentials, network, address, node.Submit)
 		if err != nil {
 			inquiry.note(address, "")
-			return nil, explainDial(err, reachedAt)
+			return nil, err
 		}
 		context.AfterFunc(ctx, conn.Close)
 		call := new(coreCall)
@@ -122,16 +117,6 @@ func framedOpener(life context.Context, credentials *identity.Credentials, netwo
 		<-inquiry.ctx.Done()
 		return call, nil
 	}
-}
-
-// explainDial takes a handshake that was left waiting and then cut for the work of a core that has too many.
-// A proxy that leads nowhere hangs up at once. reachedAt is when the core's machine answered, if it did.
-func explainDial(err error, reachedAt time.Time) error {
-	cut := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
-	if cut && !reachedAt.IsZero() && time.Since(reachedAt) > stream.DeliveryDeadline/20 {
-		return fmt.Errorf("%w, as when a core is %w", err, transport.ErrBusy)
-	}
-	return err
 }
 
 // turnedDown reports whether a link failed for a reason that does not pass. A core whose own

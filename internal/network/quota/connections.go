@@ -125,10 +125,14 @@ type Connections struct {
 	closed bool
 }
 
-// NewConnections returns an empty set. Its handshakes take a quarter of the processors at most, or half of one.
-func NewConnections(l Limits) *Connections {
+// NewConnections returns the empty set of a node with some role. A core's handshakes take a quarter of the processors at
+// most, or half of one. A receiver's may take all, since its callers are depots that get no commands until they are in.
+func NewConnections(l Limits, role identity.Role) *Connections {
 	c := &Connections{Limits: l, links: map[net.Conn]Link{}, counts: map[tally]int{}}
-	c.handshakes.freeTurns = max(runtime.GOMAXPROCS(0)/2, 1)
+	c.handshakes.freeTurns = runtime.GOMAXPROCS(0)
+	if role == identity.Core {
+		c.handshakes.freeTurns, c.handshakes.rests = max(runtime.GOMAXPROCS(0)/2, 1), true
+	}
 	return c
 }
 

@@ -2,7 +2,7 @@ package quota
 
 // Go runs goroutines in the order in which they became ready, and looks at the network only every 10 ms while any is.
 // So if each handshake began when its bytes came, a vote would wait behind all of them. Handshakes therefore compute
-// in turns, a few at a time, and rest for as long as they have worked.
+// in turns, a few at a time. At a core they also rest for as long as they have worked.
 
 import (
 	"cmp"
@@ -50,6 +50,8 @@ type handshakes struct {
 	// freeTurns is how many more may compute now, and worked is the time that no rest has made up for.
 	freeTurns int
 	worked    time.Duration
+	// rests says that turns are followed by a rest.
+	rests bool
 	// lastTurnAt is when a turn last began or became free.
 	lastTurnAt time.Time
 }
@@ -91,8 +93,11 @@ func (c *Connections) Greet(plain net.Conn, kindOf func(protocols []string) Kind
 	defer all.mu.Unlock()
 	if all.count >= c.Limits.Handshakes {
 		oldest := all.largest().Front().Value.(*Handshake)
+		inHello := oldest.lane != nil && oldest.in == &oldest.lane.fresh
 		oldest.end(fmt.Errorf("%w of %d handshakes at once", ErrFull, c.Limits.Handshakes))
-		_ = oldest.Conn.Close() // it may be closed already
+		if !inHello { // Hello now fails, so TLS tells that caller to back off, and closes.
+			_ = oldest.Conn.Close() // it may be closed already
+		}
 	}
 	h := &Handshake{Conn: plain, all: all, kindOf: kindOf, woken: wake.New()}
 	h.moveTo(&all.silent)
@@ -245,7 +250,7 @@ func (h *Handshake) endTurn() {
 	}
 	h.hasTurn = false
 	all.worked += time.Since(h.turnAt)
-	if all.worked < leastRest {
+	if !all.rests || all.worked < leastRest {
 		all.freeTurn()
 		return
 	}

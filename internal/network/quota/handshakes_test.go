@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/tidewater/internal/network/identity"
 )
 
 // door is a node on one processor, in virtual time. A handshake there is one step of work.
@@ -23,8 +25,10 @@ type door struct {
 
 const step = time.Millisecond
 
-func newDoor(limit int) *door {
-	d := &door{Connections: NewConnections(Limits{Handshakes: limit})}
+func newDoor(limit int) *door { return newDoorOf(identity.Core, limit) }
+
+func newDoorOf(role identity.Role, limit int) *door {
+	d := &door{Connections: NewConnections(Limits{Handshakes: limit}, role)}
 	d.handshakes.freeTurns = 1
 	return d
 }
@@ -61,6 +65,39 @@ func TestHandshakesLeaveHalfOfTheTime(t *testing.T) {
 		d.all.Wait()
 		if took := time.Since(began); len(d.served) != 100 || took != 199*step-mostRest {
 			t.Errorf("%d handshakes took %v", len(d.served), took)
+		}
+	})
+}
+
+func TestAHubTakesDepotsInWithoutARest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, began := newDoorOf(identity.Receiver, 1000), time.Now()
+		for range 100 {
+			d.call(KindReceiver)
+		}
+		d.all.Wait()
+		if took := time.Since(began); len(d.served) != 100 || took != 100*step {
+			t.Errorf("%d handshakes took %v", len(d.served), took)
+		}
+	})
+}
+
+func TestACallerThatIsDroppedFromTheQueueCanBeToldSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDoor(1)
+		d.handshakes.freeTurns = 0
+		near, far := net.Pipe()
+		h := d.Greet(near, func([]string) Kind { return KindGoClient })
+		go func() {
+			defer func() { _ = h.Close() }()
+			if errors.Is(h.Hello(nil), ErrFull) {
+				_, _ = io.WriteString(h, "alert")
+			}
+		}()
+		synctest.Wait()
+		d.Greet(nil, nil)
+		if told, _ := io.ReadAll(far); string(told) != "alert" {
+			t.Errorf("it was told %q", told)
 		}
 	})
 }

@@ -82,6 +82,9 @@ func (e *Endpoint) connect(ctx context.Context, addr, protocol string, servers [
 		if strings.Contains(err.Error(), "no application protocol") { // a TLS alert has no exported type
 			err = fmt.Errorf("%w: %w", err, ErrOtherVersion)
 		}
+		if strings.Contains(err.Error(), crowdedAlert) {
+			err = fmt.Errorf("%w, as when a node is %w", err, ErrBusy)
+		}
 		if errors.Is(err, context.DeadlineExceeded) && time.Since(reachedAt) > handshakeTimeout/2 {
 			err = fmt.Errorf("%w: %s", err, stuckHandshake)
 		}

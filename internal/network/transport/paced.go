@@ -6,10 +6,13 @@ import (
 	"net"
 )
 
+// crowdedAlert is what a caller gets if Hello fails.
+const crowdedAlert = "remote error: tls: internal error"
+
 // Paced is an accepted connection that decides when its handshake may compute, by holding up Hello and Read.
 type Paced interface {
 	net.Conn
-	// Hello is called with the protocols that the caller offers, before any cryptography.
+	// Hello is called with the protocols that the caller offers, before any cryptography. If it fails, the caller gets ErrBusy.
 	Hello(protocols []string) error
 	// Finished is called when the handshake has ended in any way. It returns the connection to go on with.
 	Finished() net.Conn
