@@ -43,7 +43,9 @@ func TestOnlyACoresOwnWordMakesItBusy(t *testing.T) {
 		_, err := open(t.Context(), "core:1")
 		return err
 	}
-	err := dial(func(conn net.Conn) { _, _ = core.AcceptPaced(t.Context(), crowded{conn}, []string{string(node.Submit)}) })
+	err := dial(func(conn net.Conn) {
+		_, _ = core.AcceptPaced(t.Context(), crowded{conn}, []string{string(node.Submit)})
+	})
 	if !errors.Is(err, transport.ErrBusy) {
 		t.Errorf("a crowded core gives %v", err)
 	}
