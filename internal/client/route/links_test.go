@@ -26,6 +26,7 @@ type dialer struct {
 	waiting  []time.Duration // when each unanswered command was submitted
 	answered uint64
 	dials    int
+	pings    int
 	worst    time.Duration
 }
 
@@ -174,6 +175,7 @@ func (d *dialer) steer() {
 			d.lose(i)
 			d.after(0, func() {})
 		case d.plan.Ping.Has(i):
+			d.pings++
 			d.over(i, k.roundTrip, func() { d.hear(i, true) })
 		}
 	}
@@ -310,6 +312,23 @@ func TestANewClientGetsPastThreeHungCores(t *testing.T) {
 	d.submit()
 	if d.run(500 * ms); d.answered != 1 {
 		t.Errorf("no answer after %d dials", d.dials)
+	}
+}
+
+func TestAClientAddsNoDialsToFourThatWait(t *testing.T) {
+	d := newDialer(1, func(_ int, k *dialedCore) { k.hung = true })
+	d.submit()
+	if d.run(9 * time.Second); d.dials != 4 {
+		t.Errorf("%d dials", d.dials)
+	}
+}
+
+func TestAnIdleClientSeldomPings(t *testing.T) {
+	d := newDialer(1, nil)
+	d.run(5 * time.Second)
+	d.pings = 0
+	if d.run(40 * time.Second); d.pings == 0 || d.pings > 20 {
+		t.Errorf("%d pings in 40 s", d.pings)
 	}
 }
 

@@ -125,6 +125,17 @@ func TestACrowdNeitherDelaysNorDropsAnotherKind(t *testing.T) {
 	}
 }
 
+func TestTheNewestCallerOfAKindGoesFirst(t *testing.T) {
+	var l lane
+	all := new(handshakes)
+	older, newer := &Handshake{all: all}, &Handshake{all: all}
+	older.moveTo(&l.fresh)
+	newer.moveTo(&l.fresh)
+	if l.next() != newer || l.next() != older {
+		t.Error("the caller that is nearest to giving up went first")
+	}
+}
+
 func TestNoTurnGoesToACallerThatHasHungUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newDoor(50)
