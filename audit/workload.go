@@ -316,6 +316,7 @@ func (w *workload) finish(lastFault func()) {
 		}
 	}
 	w.within("the readers", w.readers.Wait)
+	w.write(func(h *history.History) { h.CutShort = w.ctx.Err() != nil })
 }
 
 // within gives up the whole run if wait takes too long.

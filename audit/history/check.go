@@ -30,6 +30,8 @@ type checker struct {
 	commands map[uint64]*command
 	named    map[Name]*command
 	at       map[uint64]*command
+	// firstUnread is the least index that is unread, if any is.
+	firstUnread uint64
 }
 
 // Check compares a record with the promises. It holds deliveries to their time
@@ -48,6 +50,7 @@ func check(h *History, timed bool) *checker {
 	c.checkReadings()
 	c.gatherCommands()
 	c.checkOrigins()
+	c.checkUnread()
 	c.checkTrims()
 	c.checkAnswers()
 	c.checkSequence()
@@ -90,7 +93,7 @@ func (c *checker) checkReadings() {
 	c.Commands = len(c.indexes)
 	previous := uint64(0)
 	for _, index := range c.indexes {
-		if index != previous+1 {
+		if index != previous+1 && !c.unread(previous+1) {
 			c.breach(NoGaps, "in the order, %d follows %d", index, previous)
 		}
 		previous = index
@@ -117,10 +120,10 @@ func (c *checker) trimAsked(before uint64, at Time) bool {
 	})
 }
 
-// aged reports that by some time the command at an index had first been sent longer ago than the retention.
+// aged reports that by some time the command at an index had first been sent longer ago than the retention, or may have.
 func (c *checker) aged(index uint64, at Time) bool {
 	cmd := c.at[index]
-	return c.RetainAge > 0 && cmd != nil && cmd.first.Call <= at-c.RetainAge
+	return c.RetainAge > 0 && (cmd != nil && cmd.first.Call <= at-c.RetainAge || c.unread(index))
 }
 
 func (c *checker) gatherCommands() {
@@ -194,14 +197,14 @@ func (c *checker) checkAnswers() {
 				c.Retries++
 				promise = SafeRetry
 			}
-			if a.Index != cmd.index || a.Index == 0 {
+			if (a.Index != cmd.index || a.Index == 0) && !c.unconfirmed(a) {
 				c.breach(promise, "%v was acknowledged with %d at %s, but is at %d (0 is nowhere)", a.Name, a.Index, clock(a.Return), cmd.index)
 			}
 		case Expired:
 			later := c.named[Name{a.Name.Client, a.Name.Seq + RetryWindow}]
 			pushedOut := later != nil && later.first.Call <= a.Return
 			trimmed := c.trimAsked(cmd.index+1, a.Return) || c.aged(cmd.index, a.Return)
-			if cmd.index == 0 || (!pushedOut && !trimmed) {
+			if (cmd.index == 0 || (!pushedOut && !trimmed)) && !c.mayBeUnread(cmd) {
 				c.breach(SafeRetry, "%s called %v expired at %s, within the window", a.Core, a.Name, clock(a.Return))
 			}
 		case Early:
@@ -224,7 +227,7 @@ func (c *checker) checkSequence() {
 	latest := &command{} // of those so far, the one submitted last
 	for _, index := range c.indexes {
 		name, cmd := c.order[index].Name, c.at[index]
-		if name.Seq != last[name.Client]+1 {
+		if name.Seq <= last[name.Client] || name.Seq > last[name.Client]+1 && index < c.firstUnread {
 			c.breach(ClientOrder, "index %d is %v, after seq %d", index, name, last[name.Client])
 		}
 		last[name.Client] = name.Seq

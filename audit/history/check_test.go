@@ -129,6 +129,8 @@ func TestALateDeliveryThatAFaultExcusesIsReported(t *testing.T) {
 
 func TestDoctoredRecordIsCaught(t *testing.T) {
 	const retry, refusal = 6, 7
+	// These look just like a run whose readers were stopped.
+	needTheEnd := []string{"last commit lost", "hole", "position past the end"}
 	for name, test := range map[string]struct {
 		want   Promise
 		doctor func(h *History)
@@ -242,6 +244,10 @@ func TestDoctoredRecordIsCaught(t *testing.T) {
 			test.doctor(h)
 			if r := Check(h, true); r.Broken[test.want].Count == 0 {
 				t.Errorf("%q was not reported:\n%v", test.want, r)
+			}
+			h.CutShort = true
+			if r := Check(h, true); (r.Broken[test.want].Count == 0) != slices.Contains(needTheEnd, name) {
+				t.Errorf("cut short, it is judged wrongly for %q:\n%v", test.want, r)
 			}
 		})
 	}

@@ -40,7 +40,7 @@ func (c *checker) checkIndexReads() {
 		if r.Index < least {
 			c.breach(CurrentRead, "%s gave %d for a call at %s, when %d was known", r.Node, r.Index, clock(r.Call), least)
 		}
-		if cmd := c.at[r.Index]; r.Index > 0 && (cmd == nil || cmd.first.Call > r.Return) {
+		if cmd := c.at[r.Index]; r.Index > 0 && !c.unread(r.Index) && (cmd == nil || cmd.first.Call > r.Return) {
 			c.breach(CurrentRead, "%s gave %d at %s, before that was submitted", r.Node, r.Index, clock(r.Return))
 		}
 	}

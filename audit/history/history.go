@@ -66,6 +66,8 @@ type History struct {
 	// Troubles are failures that the run met itself: a node that crashed, or a
 	// cluster that did not recover.
 	Troubles []string
+	// CutShort says that the run was given up, and its readers stopped before the end of the order.
+	CutShort bool
 }
 
 // Name is a command's client id and sequence number. The zero Name is none.

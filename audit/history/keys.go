@@ -44,7 +44,7 @@ func (c *checker) checkKeys() {
 	}
 	for _, s := range c.Selections {
 		c.checkSelection(s)
-		if s.Since != 0 && (c.order[s.From].Stamp < s.Since || c.order[s.From-1].Stamp >= s.Since) {
+		if s.Since != 0 && (!c.unread(s.From) && c.order[s.From].Stamp < s.Since || c.order[s.From-1].Stamp >= s.Since) {
 			c.breach(WholeSelection, "%s was told that %d is the first since %s", s.Reader, s.From, clock(s.Since))
 		}
 	}
@@ -55,6 +55,10 @@ func (c *checker) checkSelection(s Selection) {
 	for index := s.From; index < s.Next; index++ {
 		cmd := c.at[index]
 		switch {
+		case c.unread(index):
+			if len(left) > 0 && left[0].Index == index {
+				left = left[1:]
+			}
 		case cmd != nil && !s.selects(cmd.first.Key):
 			c.Skipped++
 		case len(left) > 0 && left[0].Index == index && left[0].Content == c.order[index].Content:

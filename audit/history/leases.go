@@ -132,6 +132,9 @@ func (c *checker) checkLeases() {
 	byName, open := map[string][]porcupine.Operation{}, map[uint64]bool{}
 	for _, op := range c.Leases {
 		cmd := c.commands[op.Command]
+		if cmd != nil && (c.mayBeUnread(cmd) || cmd.index > c.firstUnread) { // The calls before it are not known.
+			continue
+		}
 		if cmd == nil || cmd.index == 0 {
 			if op.Answered {
 				c.breach(Leases, "a call to %s %s was answered at %s, and never delivered", op.Kind, op.Name, clock(op.Return))

@@ -11,6 +11,9 @@ const recoveryLimit = 5 * DeliveryLimit
 
 func (c *checker) checkRenamings() {
 	for _, r := range c.Renamings {
+		if c.unread(r.First) || c.unread(r.Last) {
+			continue
+		}
 		first, hasFirst := c.order[r.First]
 		last, hasLast := c.order[r.Last]
 		ends := func(f Fault) bool { // a time may lead the recorder's by an eighth of the limit

@@ -40,6 +40,7 @@ const (
 	AllowedKeys    Promise = "credentials submit only under the keys that they allow"
 	WholeSelection Promise = "a reader of some keys, or since a time, gets those commands and no others"
 	Recovers       Promise = "faults cost only time"
+	Finishes       Promise = "the run finishes, so that all of it can be checked"
 	Timely         Promise = "a connected receiver delivers within 2 s"
 	WholeBackup    Promise = "a backup holds what its core had"
 	PromptStatus   Promise = "status answers within 2 s"
