@@ -181,7 +181,7 @@ func (f *Feed) nextBasePiece(now time.Duration) Base {
 	m.SentAt, m.Piece = now, m.Piece[:min(pieceBytes, len(m.Piece))]
 	f.base.Offset, f.base.Piece = m.Offset+len(m.Piece), f.base.Piece[len(m.Piece):]
 	if len(f.base.Piece) == 0 {
-		f.Move(FetchBlocks{Cursor: f.request.Cursor, From: m.Header.Number + 1, WindowBytes: f.request.WindowBytes})
+		f.Move(FetchBlocks{Cursor: f.request.Cursor, From: m.Header.Number + 1, WindowBytes: f.request.WindowBytes, Pieces: f.request.Pieces})
 		f.base = nil
 	}
 	return m

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/stream"
 	"tidewater.example/tidewater/internal/stream/compress"
 )
@@ -143,5 +144,14 @@ func TestAFeedDropsTheRestOfABlockThatHasComeFromElsewhere(t *testing.T) {
 	next := sent(t, &f, log, FetchBlocks{From: 2, WindowBytes: 1, Pieces: true})[0].(BlockPiece)
 	if next.Whole.Header.Number != 2 || next.Offset != 0 {
 		t.Errorf("it goes on in block %d, at %d", next.Whole.Header.Number, next.Offset)
+	}
+}
+
+func TestTheBlocksAfterACheckpointGoInPiecesToo(t *testing.T) {
+	log := newLargeLog(1)
+	log.base, log.last = record.Rebase{Header: stream.Header{Number: 5}, Table: []byte{1}}, 9
+	messages := sent(t, new(Feed), log, FetchBlocks{From: 1, WindowBytes: 1, Pieces: true})
+	if _, inPieces := messages[1].(BlockPiece); !inPieces {
+		t.Errorf("a %T follows the %T", messages[1], messages[0])
 	}
 }

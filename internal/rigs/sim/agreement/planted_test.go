@@ -264,7 +264,7 @@ func TestPlantedTinyBounds(t *testing.T) {
 		{"consensus/paxos/spread.go", "maxOpenBytes", "2048"},
 		{"consensus/paxos/transfer.go", "maxWindowBytes", "4096"},
 		{"consensus/paxos/holes.go", "fillWindowBytes, fillRunBytes", "1024, 2048 //"},
-		{"consensus/paxos/feed.go", "basePieceBytes", "64"},
+		{"consensus/paxos/feed.go", "pieceBytes", "64"},
 		{"consensus/sequencer/sequencer.go", "fullBlockBytes", "64"},
 		{"consensus/sequencer/sequencer.go", "fullBlockSlots", "4"},
 		{"storage/store/append.go", "maxSegmentBlocks", "8"},
@@ -273,6 +273,9 @@ func TestPlantedTinyBounds(t *testing.T) {
 		old := bound.name + " = "
 		edits = append(edits, plant.Edit{File: "internal/" + bound.file, Old: old, New: old + bound.value + " + 0*"})
 	}
+	// Pieces count as come only up to maxWindowBytes, which no real block is near. So a larger one must go whole.
+	const cuts = "return f.request.Pieces && "
+	edits = append(edits, plant.Edit{File: "internal/consensus/paxos/feed.go", Old: cuts, New: cuts + "blockCost(m.Block) <= maxWindowBytes && "})
 	args := []string{"./internal/rigs/sim/agreement", "-vet=off", "-v", "-run", "TestSeeds"}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
