@@ -201,10 +201,7 @@ func (c *checker) checkAnswers() {
 				c.breach(promise, "%v was acknowledged with %d at %s, but is at %d (0 is nowhere)", a.Name, a.Index, clock(a.Return), cmd.index)
 			}
 		case Expired:
-			later := c.named[Name{a.Name.Client, a.Name.Seq + RetryWindow}]
-			pushedOut := later != nil && later.first.Call <= a.Return
-			trimmed := c.trimAsked(cmd.index+1, a.Return) || c.aged(cmd.index, a.Return)
-			if (cmd.index == 0 || (!pushedOut && !trimmed)) && !c.mayBeUnread(cmd) {
+			if !c.mayHaveExpired(a, cmd) {
 				c.breach(SafeRetry, "%s called %v expired at %s, within the window", a.Core, a.Name, clock(a.Return))
 			}
 		case Early:
@@ -219,6 +216,14 @@ func (c *checker) checkAnswers() {
 		case Refused, Unknown, Lost:
 		}
 	}
+}
+
+// mayHaveExpired reports whether a command is in the order, and had left the retry window or the log by an attempt's end.
+func (c *checker) mayHaveExpired(a Attempt, cmd *command) bool {
+	later := c.named[Name{a.Name.Client, a.Name.Seq + RetryWindow}]
+	pushedOut := later != nil && later.first.Call <= a.Return
+	trimmed := c.trimAsked(cmd.index+1, a.Return) || c.aged(cmd.index, a.Return)
+	return cmd.index != 0 && (pushedOut || trimmed) || c.mayBeUnread(cmd)
 }
 
 // checkSequence checks the order against each client's, and against real time.
