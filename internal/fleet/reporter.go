@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -107,15 +108,19 @@ type polling struct {
 	first   *v1.Poll
 }
 
-// findCore tries each candidate once. It does not wait for a machine that is silent, as those behind a firewall
-// are. But it makes one handshake at a time, since cores that are slow to answer may be busy with a fleet's.
+// mostHandshakes returns how many a search may have under way. A node that is slow to answer may be a core that is
+// busy with a fleet's, or it may hang. So there is one at first, and one more whenever the search's time has doubled.
+func mostHandshakes(searching time.Duration) int { return 1 + bits.Len(uint(searching/pollEvery)) }
+
+// findCore tries each candidate once. It does not wait for a machine that is silent, as those behind a firewall are.
 func (r *Reporter) findCore(ctx context.Context) (polling, error) {
 	var tried []string
 	var handshakes atomic.Int32
+	began := time.Now()
 	neighbor := r.anyNeighbor()
 	next := func() (hedge.Attempt[polling], time.Duration) {
 		left := slices.DeleteFunc(union(r.candidates(), neighbor), func(address string) bool { return slices.Contains(tried, address) })
-		if len(left) == 0 || handshakes.Load() > 0 {
+		if len(left) == 0 || int(handshakes.Load()) >= mostHandshakes(time.Since(began)) {
 			return nil, nextCoreAfter / 4
 		}
 		tried = append(tried, left[0])

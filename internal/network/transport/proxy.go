@@ -23,7 +23,8 @@ var (
 	proxyPorts = map[string]string{"http": "80", "https": "443"}
 
 	// The value is not shown, since it may hold a password.
-	errProxySetting = errors.New("HTTPS_PROXY must look like http://HOST:PORT or https://USER:PASSWORD@HOST:PORT")
+	errProxySetting = errors.New("HTTPS_PROXY must look like http://HOST:PORT or https://USER:PASSWORD@HOST:PORT, " +
+		"with any #, /, ?, % or \\ in the name or password percent-encoded")
 )
 
 // Proxied is a Network that dials through an HTTP proxy, where its settings name one for the address.
@@ -79,7 +80,11 @@ func (p Proxied) proxyFor(addr string) (*url.URL, error) {
 		return nil, err
 	}
 	proxy, err := p.Settings.ProxyFunc()(target)
-	if err != nil || proxy == nil || proxyPorts[proxy.Scheme] == "" || len(proxy.Path) > 1 {
+	if err != nil || proxy == nil || proxyPorts[proxy.Scheme] == "" {
+		return nil, errProxySetting
+	}
+	// A /, ? or # in a password makes what comes before it pass for the host and port.
+	if len(proxy.Path) > 1 || proxy.RawQuery != "" || proxy.Fragment != "" {
 		return nil, errProxySetting
 	}
 	return proxy, nil
@@ -99,6 +104,9 @@ func askProxy(conn net.Conn, user *url.Userinfo, addr string) error {
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxProxyAnswerBytes)), request) //nolint:bodyclose // the body is the connection
 	if err != nil {
 		return err
+	}
+	if response.StatusCode == http.StatusProxyAuthRequired {
+		return fmt.Errorf("it answers %.100q; give a USER:PASSWORD@ that it takes by Basic authentication", response.Status)
 	}
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("it answers %.100q; have it allow that port, or name the host in NO_PROXY", response.Status)

@@ -3,6 +3,7 @@ package receiver_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/stream"
@@ -133,6 +135,64 @@ func TestSilentAddressesDoNotHoldUpADepotBehindAForwarder(t *testing.T) {
 		last := submit(t, c, 1)
 		time.Sleep(6 * time.Second)
 		readsCurrent(t, depot, last)
+	})
+}
+
+// listenInVain returns the address of a machine that takes calls, for a program that never answers.
+func listenInVain(t *testing.T, network transport.Network) string {
+	t.Helper()
+	listener, err := network.Listen("127.0.0.1:0")
+	check(t, err)
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() { _, _ = io.Copy(io.Discard, conn) }()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// Each depot draws the seed that it asks first, so some of them begin with the one that hangs.
+func TestASeedThatHangsDoesNotHoldUpTheSearchForACore(t *testing.T) {
+	for _, way := range []string{"core", "hub"} {
+		virtual.Run(t, way, func(t *testing.T) {
+			c := coretest.Start(t)
+			seeds := []string{listenInVain(t, c.Network), c.Addresses[0]}
+			if way == "hub" {
+				seeds[1] = startHub(t, c, "hub").Addr()
+			}
+			last := submit(t, c, 1)
+			time.Sleep(5 * time.Second)
+			var depots []*tidewater.Receiver
+			for i := range 16 {
+				depots = append(depots, startDepot(t, c, fmt.Sprint("depot-", i), wallAround(c.Network, seeds...), seeds...))
+			}
+			time.Sleep(stream.DeliveryDeadline)
+			for _, depot := range depots {
+				readsCurrent(t, depot, last)
+			}
+		})
+	}
+}
+
+func TestADepotReachesTheCoresPastAFirewallThatTakesItsCalls(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := coretest.Start(t)
+		hub := startHub(t, c, "hub")
+		network := wallAround(c.Network, hub.Addr())
+		for _, core := range c.Addresses {
+			network.routes[core] = listenInVain(t, c.Network)
+		}
+		depot := startDepot(t, c, "depot", network, hub.Addr())
+		submit(t, c, 1)
+		time.Sleep(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), stream.DeliveryDeadline)
+		defer cancel()
+		_, err := depot.ReadIndex(ctx)
+		knownbug.Always(t, "A firewall that takes a depot's calls to the cores keeps it from using hubs for them", err)
 	})
 }
 
