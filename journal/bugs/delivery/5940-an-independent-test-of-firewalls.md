@@ -9,9 +9,9 @@ A depot whose hub hung gave its line up after 8 s, and might then draw that same
 
 | case | before | after |
 | --- | --- | --- |
-| First current read of a depot that starts while one of its two hubs hangs | 9 to 10 s, for 11 of 18 | AFTER1 |
-| The same while a core hangs, in an open network. v0.5.0 took 8 s | 10 s | AFTER2 |
-| `await` after a hub hangs | Up to 17 s | AFTER3 |
+| First current read of a depot that starts while one of its two hubs hangs | 9 to 10 s, for 11 of 18 | 1.6 s at most |
+| The same while a core hangs, in an open network. v0.5.0 took 8 s | 10 s | 2.5 s at most |
+| `await` after a hub hangs | Up to 17 s | The last no comes after 8.3 s |
 
 A search now allows one more handshake after 2, 4 and 8 s. Cores that answer within 2 s get no more than before.
 To ask known cores before other seeds was weighed. It helps neither a depot that has just started, nor one that meets a hung core.
@@ -31,5 +31,5 @@ the right cure, but needs the race to move from the `Network` into `Endpoint.Dia
 
 ## What held
 
-A hub that died, hung, vanished or lost the cores delayed deliveries by 0.9 s at most, and current reads by 2 s. Cores were moved, replaced, restored and upgraded under such depots.
+A hub that died, hung, vanished or lost the cores delayed deliveries by under 1 s, and current reads by 2 s. Cores were moved, replaced, restored and upgraded under such depots.
 One hub took over 200 depots within 3 s, in 140 MiB. It refused each of nine requests that named no core. Catching up took 19 s on lines that need 16, also when a hub hung or died.
