@@ -182,7 +182,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	subscriptions.Handler{
 		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress,
 		Cores: config.Cores, References: config.References,
-		End: r.streamEnd, Evidence: r.evidence,
+		End: r.streamEnd, HasLog: config.History != nil, Evidence: r.evidence,
 	}.Mount(config.Node)
 	return r, nil
 }

@@ -116,13 +116,16 @@ func (f *feed) next(ctx context.Context) (subscribe.Run, error) {
 	}
 	if f.outlet.pending > 0 {
 		full := f.outlet.pending >= writeBytes || f.polled >= writeBlocks
-		if !full && f.isBehind() {
+		behind := !full && f.isBehind()
+		if behind {
 			f.polled++
 			if run, err := f.subscription.Poll(); !errors.Is(err, subscribe.ErrNotAtHand) {
 				return run, err
 			}
 		}
-		if err := f.write(ctx, full); err != nil {
+		// What a core lacks at hand is on its disk, and is read only while the reader waits for it.
+		catchingUp := full || behind && f.HasLog
+		if err := f.write(ctx, catchingUp); err != nil {
 			return subscribe.Run{}, err
 		}
 	}
@@ -147,13 +150,13 @@ func (f *feed) isBehind() bool {
 	return index < f.end
 }
 
-// write passes the responses on. Unless they fill a write, the next one waits for its turn.
-func (f *feed) write(ctx context.Context, full bool) error {
+// write passes the responses on. Unless the reader is catching up, the next write waits for its turn.
+func (f *feed) write(ctx context.Context, catchingUp bool) error {
 	f.polled = 0
 	if err := f.outlet.flush(); err != nil {
 		return err
 	}
-	if full { // Or else each reader of a backlog would keep the processor for 10 ms, and a crowd of them for seconds.
+	if catchingUp { // Or else each reader of a backlog would keep the processor for 10 ms, and a crowd of them for seconds.
 		runtime.Gosched()
 		return nil
 	}

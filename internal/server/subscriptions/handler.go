@@ -27,6 +27,8 @@ type Handler struct {
 	Stalled func(index uint64) bool
 	// End returns the index after the newest command that the node knows of. It may be nil.
 	End func() uint64
+	// HasLog says that the commands before End need not come from another node.
+	HasLog bool
 	// Progress is told how far each subscription has got.
 	Progress *progress.Board
 	// Cores returns the cores' addresses, if an operator has changed them. It is nil on a receiver.
