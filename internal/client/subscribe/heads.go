@@ -53,7 +53,7 @@ type Heads struct {
 	Cores       func() []string
 	Credentials *identity.Credentials
 
-	// first is the place of the core that answered last.
+	// first is the place of the core to ask first. It moves on with each failure, since a caller may not wait for many.
 	first atomic.Int32
 }
 
@@ -68,12 +68,15 @@ func (h *Heads) At(ctx context.Context, index uint64) (*stream.Signed, error) {
 		c := &remoteCursor{Remote: remote, node: (first + i) % len(remote.URLs), patience: remote.leastPatience()}
 		head, err := c.receiveHead(ctx, at)
 		if err == nil {
-			h.first.Store(int32(c.node))
 			return head, nil
 		}
 		if final := FinalError(err, at); final != nil {
 			return nil, final
 		}
+		if ctx.Err() != nil {
+			break
+		}
+		h.first.Store(int32((c.node + 1) % len(remote.URLs)))
 	}
 	return nil, ErrNoHead
 }
