@@ -54,7 +54,7 @@ func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 			for i := range uint64(readers) {
 				client := transport.HTTPClientUntil(ctx, credentials, nil, identity.Receiver)
 				client.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 64 << 10
-				node := tidewaterv1connect.NewSubscribeServiceClient(client, receiver.API, connect.WithProtoJSON())
+				node := tidewaterv1connect.NewSubscribeServiceClient(client, receiver.API)
 				crowd.Go(func() {
 					if err := begin(ctx, node, 1+i); err != nil {
 						t.Error(err)
