@@ -35,7 +35,7 @@ func TestAReaderOfACoresLogDoesNotTakeTurnsWithACrowd(t *testing.T) {
 					t.Error(err)
 					return
 				}
-				defer call.Close()
+				defer func() { _ = call.Close() }()
 				for next.Load() <= backlog+live && call.Receive() {
 					next.Store(d.follow(next.Load(), call.Msg().GetCommands()))
 				}
