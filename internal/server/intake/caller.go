@@ -137,8 +137,7 @@ func (in *Intake) dropQueued(s *caller, verdict v1.Verdict) {
 	if !s.listening {
 		return
 	}
-	in.releaseClient(s)
-	for _, r := range in.queue.remove(s.client, s) {
+	for _, r := range slices.Concat(in.queue.remove(s.client, s), in.removeHeld(s)) {
 		s.drop(verdict, r.firstSeq, len(r.commands))
 	}
 }
@@ -239,7 +238,7 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 	if !kept {
 		queued.claimed, s.claimed = s.claimed, 0
 	}
-	in.admit(queued)
+	in.admit(ctx, queued)
 	return nil
 }
 

@@ -4,6 +4,7 @@ package intake
 // other large ones. Whatever would have to, releases them first, so a client's order is kept too.
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -48,11 +49,11 @@ func (in *Intake) NoteBlock(bytes int) {
 	in.large.gate.Committed(time.Since(in.large.began), bytes, rand.Float64())
 }
 
-// admit queues a run, or holds it if it has only large commands.
-func (in *Intake) admit(r run) {
+// admit queues a run, or holds it if it has only large commands, and its call can wait.
+func (in *Intake) admit(ctx context.Context, r run) {
 	l, s := &in.large, r.from
 	hasSmall := slices.ContainsFunc(r.commands, func(data []byte) bool { return len(data) <= spacing.LargeBytes })
-	if hasSmall || len(s.holder.claims) > 0 {
+	if hasSmall || !canWait(ctx) || len(s.holder.claims) > 0 {
 		in.releaseClient(s)
 		in.enqueue(r)
 		return
@@ -62,6 +63,26 @@ func (in *Intake) admit(r run) {
 	if len(l.held) > 0 {
 		s.excusedUntil = time.Now().Add(spacing.LongestWait + commitAllowance)
 	}
+}
+
+// canWait reports a call whose deadline, if it has one, leaves time for the longest wait and a commit.
+func canWait(ctx context.Context) bool {
+	deadline, has := ctx.Deadline()
+	return !has || time.Until(deadline) > spacing.LongestWait+commitAllowance
+}
+
+// removeHeld takes out, and returns, what a caller has held. The gate does not hear of it: what never goes out
+// needs no gap, and a client that gives up and tries again would keep the gate shut for ever.
+func (in *Intake) removeHeld(s *caller) (removed []run) {
+	l := &in.large
+	l.held = slices.DeleteFunc(l.held, func(h heldRun) bool {
+		if h.from == s {
+			removed, l.bytes = append(removed, h.run), l.bytes-h.bytes()
+			in.queue.memory.release(s.holder, h.claimed)
+		}
+		return h.from == s
+	})
+	return removed
 }
 
 // isExcused reports a caller whose commands may be waiting here. Unless it is told so, it sends them again, to another core.

@@ -181,3 +181,56 @@ func TestAHeldCommandGoesWithItsCall(t *testing.T) {
 		}
 	})
 }
+
+// attempt sends a client's first command, of the largest size, on a call of its own. It reports a commit before the call ends.
+func (c *spacedCluster) attempt(ctx context.Context, client uint64) bool {
+	call, err := c.open(ctx, "0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	err = call.Send(&v1.PipelineRequest{Client: client, FirstSeq: 1, Commands: [][]byte{make([]byte, stream.MaxCommandBytes)}})
+	for err == nil {
+		var r *v1.PipelineResponse
+		r, err = call.Receive()
+		if len(r.GetAnswers()) > 0 {
+			return r.GetAnswers()[0].GetVerdict() == v1.Verdict_VERDICT_COMMITTED
+		}
+	}
+	return false
+}
+
+// behindALargeCommand returns a new client's id, just after another's large command has shut the gates.
+func (c *spacedCluster) behindALargeCommand() uint64 {
+	client := c.client(submit.Config{})
+	if err := client.Ready(c.t.Context()); err != nil {
+		c.t.Fatal(err)
+	}
+	c.pipeline(largest(1)...)
+	return client.ID()
+}
+
+// The core does not know when these calls will end, as with a timeout of an HTTP client's.
+func TestAttemptsThatAreGivenUpDoNotKeepTheGateShut(t *testing.T) {
+	withSpacedCluster(t, thinUplink/4, func(c *spacedCluster) {
+		client := c.behindALargeCommand()
+		for began := time.Now(); time.Since(began) < 2*spacing.LongestWait; {
+			ctx, cancel := context.WithCancel(c.t.Context())
+			time.AfterFunc(300*time.Millisecond, cancel)
+			if c.attempt(ctx, client) {
+				return
+			}
+		}
+		t.Error("no attempt was committed")
+	})
+}
+
+func TestNoCommandIsHeldPastTheDeadlineOfItsCall(t *testing.T) {
+	withSpacedCluster(t, thinUplink/4, func(c *spacedCluster) {
+		client := c.behindALargeCommand()
+		ctx, cancel := context.WithTimeout(c.t.Context(), 300*time.Millisecond)
+		defer cancel()
+		if !c.attempt(ctx, client) {
+			t.Error("it was not committed")
+		}
+	})
+}

@@ -42,3 +42,29 @@ func TestAFleetThatIsShortOfTimeWastesLittle(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+const narrowingWhileStalling = `
+name: narrowing-while-stalling
+seed: 1
+warmup: 4s
+duration: 18s
+regions: {home: {cores: 3, receivers: 30}}
+links: [{between: [home, home], rtt: 10ms}]
+nodes:
+  - {who: {role: any}, up_mbit: 200, down_mbit: 1000}
+load: {clients: 1, sizes: [{bytes: 1024, share: 1}], rate: [{at: 0s, per_s: 2000}]}
+events:
+  - {at: 0s, for: 18s, do: throttle, who: {role: receiver}, stopped: 80ms, of: 100ms}
+  - {at: 5s, for: 13s, do: node, who: {role: receiver, share: 0.3, pick: busiest}, up_mbit: 5}
+`
+
+func TestUplinksThatNarrowOnHostsThatStallMakeNobodyLate(t *testing.T) {
+	t.Parallel()
+	s := parse(t, narrowingWhileStalling)
+	for _, event := range s.Events {
+		alone := *s
+		alone.Events = []scenario.Event{event}
+		expectOnTime(t, &alone, fleet.Options{})
+	}
+	expectLate(t, "Receivers on busy machines are late", s, fleet.Options{}, 5700)
+}

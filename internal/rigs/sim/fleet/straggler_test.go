@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -34,19 +35,18 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 	for i, share := range []float64{0.5, 0.9, 0.25} {
 		t.Run(fmt.Sprint(Processors, "/", share), func(t *testing.T) {
 			t.Parallel()
-			if used := straggle(t, Processors, share, 1+i); used < 0.9 {
-				t.Errorf("it got %.0f%% of what it can carry", 100*used)
+			if err := shortfall(straggle(t, Processors, share, 1+i)); err != nil {
+				t.Error(err)
 			}
 		})
 	}
-	// On a line, a run now and then loses some to moves. Journal 5401 has the rate beside that of v0.5.0.
 	var used [3][4]float64
 	t.Run(string(Lines), func(t *testing.T) {
 		t.Parallel()
 		t.Cleanup(func() {
 			all := slices.Sorted(slices.Values(slices.Concat(used[0][:], used[1][:], used[2][:])))
-			if all[0] < 0.85 || all[1] < 0.9 {
-				t.Errorf("of what it can carry, it got %.2f", used)
+			if all[0] < 0.85 || shortfall(all[1]) != nil {
+				t.Errorf("it is worse than is known: of what it can carry, it got %.2f", used)
 			}
 		})
 		for i, share := range []float64{0.25, 0.5, 0.9} {
@@ -54,11 +54,18 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 				t.Run(fmt.Sprint(share, "/", seed+1), func(t *testing.T) {
 					t.Parallel()
 					used[i][seed] = straggle(t, Lines, share, seed+1)
-					t.Logf("it got %.0f%%", 100*used[i][seed])
+					knownbug.Sometimes(t, "A receiver on too thin a line may not fill it", shortfall(used[i][seed]))
 				})
 			}
 		}
 	})
+}
+
+func shortfall(used float64) error {
+	if used < 0.9 {
+		return fmt.Errorf("it got %.0f%% of what it can carry", 100*used)
+	}
+	return nil
 }
 
 // straggle checks that nobody else is late, and returns the part that the slow receiver gets of what it can carry.
