@@ -211,16 +211,23 @@ func (c *spacedCluster) behindALargeCommand() uint64 {
 
 // The core does not know when these calls will end, as with a timeout of an HTTP client's.
 func TestAttemptsThatAreGivenUpDoNotKeepTheGateShut(t *testing.T) {
-	withSpacedCluster(t, thinUplink/4, func(c *spacedCluster) {
+	const latestTurn = 1200 * time.Millisecond // a gap and a half
+	withSpacedCluster(t, thinUplink, func(c *spacedCluster) {
 		client := c.behindALargeCommand()
-		for began := time.Now(); time.Since(began) < 2*spacing.LongestWait; {
+		attemptFor := func(patience time.Duration) bool {
 			ctx, cancel := context.WithCancel(c.t.Context())
-			time.AfterFunc(300*time.Millisecond, cancel)
-			if c.attempt(ctx, client) {
-				return
+			defer cancel()
+			time.AfterFunc(patience, cancel)
+			return c.attempt(ctx, client)
+		}
+		for range 10 {
+			if attemptFor(10 * time.Millisecond) {
+				t.Fatal("the gate was open")
 			}
 		}
-		t.Error("no attempt was committed")
+		if !attemptFor(latestTurn) {
+			t.Error("its turn has not come")
+		}
 	})
 }
 
