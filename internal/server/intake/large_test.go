@@ -181,3 +181,63 @@ func TestAHeldCommandGoesWithItsCall(t *testing.T) {
 		}
 	})
 }
+
+// attempt sends a client's first command, of the largest size, on a call of its own. It reports a commit before the call ends.
+func (c *spacedCluster) attempt(ctx context.Context, client uint64) bool {
+	call, err := c.open(ctx, "0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	err = call.Send(&v1.PipelineRequest{Client: client, FirstSeq: 1, Commands: [][]byte{make([]byte, stream.MaxCommandBytes)}})
+	for err == nil {
+		var r *v1.PipelineResponse
+		r, err = call.Receive()
+		if len(r.GetAnswers()) > 0 {
+			return r.GetAnswers()[0].GetVerdict() == v1.Verdict_VERDICT_COMMITTED
+		}
+	}
+	return false
+}
+
+// behindALargeCommand returns a new client's id, just after another's large command has shut the gates.
+func (c *spacedCluster) behindALargeCommand() uint64 {
+	client := c.client(submit.Config{})
+	if err := client.Ready(c.t.Context()); err != nil {
+		c.t.Fatal(err)
+	}
+	c.pipeline(largest(1)...)
+	return client.ID()
+}
+
+// The core does not know when these calls will end, as with a timeout of an HTTP client's.
+func TestAttemptsThatAreGivenUpDoNotKeepTheGateShut(t *testing.T) {
+	const latestTurn = 1200 * time.Millisecond // a gap and a half
+	withSpacedCluster(t, thinUplink, func(c *spacedCluster) {
+		client := c.behindALargeCommand()
+		attemptFor := func(patience time.Duration) bool {
+			ctx, cancel := context.WithCancel(c.t.Context())
+			defer cancel()
+			time.AfterFunc(patience, cancel)
+			return c.attempt(ctx, client)
+		}
+		for range 10 {
+			if attemptFor(10 * time.Millisecond) {
+				t.Fatal("the gate was open")
+			}
+		}
+		if !attemptFor(latestTurn) {
+			t.Error("its turn has not come")
+		}
+	})
+}
+
+func TestNoCommandIsHeldPastTheDeadlineOfItsCall(t *testing.T) {
+	withSpacedCluster(t, thinUplink/4, func(c *spacedCluster) {
+		client := c.behindALargeCommand()
+		ctx, cancel := context.WithTimeout(c.t.Context(), 300*time.Millisecond)
+		defer cancel()
+		if !c.attempt(ctx, client) {
+			t.Error("it was not committed")
+		}
+	})
+}
