@@ -156,14 +156,23 @@ func (n *Node) settleGap() {
 			return
 		}
 		values, trail = append(values, a.Value), a.Value.Trail(trail)
+		if trail == 0 { // No later trail depends on this value.
+			return
+		}
 	}
 	if trail == mark.Trail {
 		n.learnNext(values)
 	}
 }
 
-// nearestMark returns the first after the applied slots, of this core's gap and of those in some promises.
+// nearestMark returns the first after the applied slots: of this core's gap, of those in some promises, or of a log with a hole.
 func (n *Node) nearestMark(promises Set) (nearest record.Mark, found bool) {
+	for c := range promises.All() {
+		mark, ok := n.markPastHole(n.promises[c].Status)
+		if ok && (!found || mark.Slot < nearest.Slot) {
+			nearest, found = mark, true
+		}
+	}
 	for c := range (promises | Only(n.view.Self)).All() {
 		g := n.gap.Gap
 		if c != n.view.Self {
@@ -175,6 +184,17 @@ func (n *Node) nearestMark(promises Set) (nearest record.Mark, found bool) {
 		}
 	}
 	return nearest, found
+}
+
+// markPastHole returns the end of a promise's log, if that has lost this core's next block. It may have been the only
+// copy, and no checkpoint follows it before a quorum has it. But the votes still have its values, and the trail proves them.
+//
+// A trail leaves out branches. So all that the sender has applied must be in blocks, and those of this core's branch.
+func (n *Node) markPastHole(s *Status) (record.Mark, bool) {
+	last := n.seq.Last()
+	_, holed := s.Holes.At(last.Number + 1)
+	sameBranch := s.Dropped == s.Applied && s.InBranch == last.Branch
+	return record.Mark{Slot: s.Applied, Trail: s.Promise.Trail}, holed && sameBranch && s.Applied > n.me.Applied
 }
 
 // highestHeardOf returns a slot's decision, or else its proposal of the highest ballot, here or in some promises.

@@ -129,3 +129,55 @@ func TestATrailProvesNoVoteFromBeforeItsFirstStep(t *testing.T) {
 		t.Error("it has not leapt")
 	}
 }
+
+// Core 0 alone has cut a block, and its disk has spoiled that. The others return from a blackout with only their votes.
+func TestVotesBringBackABlockWhoseOnlyCopyIsDamaged(t *testing.T) {
+	votedFor := func(number uint64, recovered bool) record.State {
+		ballot := record.Ballot{Round: 1, Run: 99}
+		batch := record.Batch{ID: record.BatchID{Run: 99, Seq: number}, Entries: stream.AppendEntry(nil, stream.Entry{Seq: number})}
+		value := record.Value{Batches: []record.BatchID{batch.ID}, Seal: true, Step: record.Step{After: 1}}
+		return record.State{
+			Recovered: recovered, Voter: record.Voter{Whole: true, Promised: ballot},
+			Batches: []record.Batch{batch}, Accepts: []record.Accept{{Slot: 1, Ballot: ballot, Value: value}},
+		}
+	}
+	for name, c := range map[string]struct {
+		vote uint64
+		// tell changes what core 0 says of its log.
+		tell func(*paxos.Status)
+		want []uint64
+	}{
+		"the decided value":          {8, func(s *paxos.Status) { s.Dropped = s.Applied }, []uint64{8}},
+		"another value":              {7, func(s *paxos.Status) { s.Dropped = s.Applied }, nil},
+		"a slot that is in no block": {8, func(*paxos.Status) {}, nil},
+		"a block of a later branch": {8, func(s *paxos.Status) {
+			s.Dropped, s.InBranch = s.Applied, stream.Branch{Number: 5, FirstIndex: 1, FirstBlock: 1}
+		}, nil},
+		"a block that is not damaged": {8, func(s *paxos.Status) { s.Dropped, s.Holes = s.Applied, nil }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3)
+			s.boot(0, votedFor(8, true))
+			s.boot(1, votedFor(8, true))
+			s.elect(0, 1)
+			s.expect(0, 8)
+			s.cores[0].lackFirstBlock(true)
+			s.boot(1, votedFor(c.vote, false))
+			s.boot(2, votedFor(c.vote, false))
+			s.loses = func(_ record.Core, m paxos.Message) bool {
+				if status, ok := m.(*paxos.Status); ok && status.From == 0 {
+					status.Chosen, status.Vote, status.Leading = paxos.Prefix{}, paxos.Prefix{}, false
+					status.Applied, status.LastBlock = 1, 1 // Only empty blocks have followed.
+					if status.Promise != nil {
+						status.Promise.Trail = s.cores[0].cuts[0].Lease.Trail
+					}
+					c.tell(status)
+				}
+				_, slots := m.(paxos.Slots)
+				return slots
+			}
+			s.talk(s.all()...)
+			s.expect(2, c.want...)
+		})
+	}
+}
