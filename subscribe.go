@@ -101,6 +101,9 @@ type LostError = subscribe.LostError
 // have seen: it was restored, formatted again, or put back from copies of its disks. Its field
 // FirstIndex is the first index that may differ, and Epoch is the new epoch. Once you have undone those commands, go on
 // from Position{Index: e.FirstIndex, Epoch: e.KeptEpoch(), Proof: e.KeptProof()}, so that you hear of a restore that goes further back.
+//
+// Some of those commands may come back under the new epoch, so look for one before you submit it again. Only the field
+// Gone, which [Client.Await] sets, says that a command is known to be undone.
 type EpochError = history.EpochError
 
 // UnknownHistoryError ends a subscription if nothing shows which of the subscriber's commands the cluster has, as when

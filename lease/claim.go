@@ -65,12 +65,17 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	if err := cmp.Or(r.check(), ctx.Err()); err != nil {
 		return Grant{}, err
 	}
+	began := time.Now()
 	if mayBeRepeated(r.ID) && dateOf(r.ID) == 0 {
-		r.BeganMillis = c.wallMillis(ctx)
+		r.BeganMillis = c.dateCall(ctx, began)
 	}
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
 	grant, waited, err := c.takeInTurn(ctx, patient, &r)
+	if errors.Is(err, errCallTooOld) { // The replica may have been far behind. It has now come as far as that verdict.
+		r.BeganMillis = c.dateCall(ctx, began)
+		grant, waited, err = c.takeInTurn(ctx, patient, &r)
+	}
 	if c.asksLastInFormat6(ctx, claim, r, waited, err) {
 		last := r
 		last.TurnMillis = 0
@@ -88,11 +93,12 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	return grant, err
 }
 
-// wallMillis returns the Unix time. This machine's clock may be slow and the replica behind, so it takes the later.
-func (c *Client) wallMillis(ctx context.Context) uint64 {
-	ms := time.Now().UnixMilli()
+// dateCall returns a Unix time by the cores' clocks that is no later than the start of a call.
+// This machine's clock may be fast, so it only measures how long ago that was.
+func (c *Client) dateCall(ctx context.Context, began time.Time) uint64 {
+	var ms int64
 	_ = c.replica.Await(ctx, func(p replica.Progress) bool { // The request reports a replica that has ended.
-		ms = max(ms, p.Time.UnixMilli())
+		ms = p.Time.Add(-time.Since(began)).UnixMilli()
 		return true
 	})
 	return uint64(max(ms, 1))

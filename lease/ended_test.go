@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
 
@@ -196,7 +195,6 @@ func TestAClaimThatIsHeldUpUntilItsAttemptIsForgottenTakesNothing(t *testing.T) 
 }
 
 func TestAHeldUpClaimFromAFastClockTakesNothing(t *testing.T) {
-	var failure error
 	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
 		s.progress.Time = time.Now().Add(-time.Minute) // by the cores' clocks
 		endedAt := s.progress.Time.Add(time.Second)
@@ -211,8 +209,25 @@ func TestAHeldUpClaimFromAFastClockTakesNothing(t *testing.T) {
 		}
 		s.resume()
 		if l, held := s.lease(); held {
-			failure = fmt.Errorf("it has got %+v", l)
+			t.Errorf("it has got %+v", l)
 		}
 	})
-	knownbug.Always(t, "A fast clock can let a held-up lease request through", failure)
+}
+
+func TestAClaimIsDatedByTheCoresHoweverFarItsReplicaIsBehind(t *testing.T) {
+	for forgottenAgo, want := range map[time.Duration]error{time.Minute: nil, -time.Second / 2: lease.ErrEnded} {
+		simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+			s.progress.Time = time.Now().Add(-time.Hour)
+			s.lag = time.Second // So the call is under way in the second case.
+			horizon := time.Now().Add(-forgottenAgo).UnixMilli()
+			forgotten := fmt.Appendf(nil, `{"format7":true,"leases":[],"ended":{"undated":{"horizon":%d}}}`, horizon)
+			if err := s.table.UnmarshalJSON(forgotten); err != nil {
+				t.Fatal(err)
+			}
+			_, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "5c1e"})
+			if !errors.Is(err, want) {
+				t.Errorf("with an attempt forgotten %v before the call: %v", forgottenAgo, err)
+			}
+		})
+	}
 }

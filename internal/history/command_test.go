@@ -24,7 +24,7 @@ func TestACommandIsCalledUndoneOnlyIfItCannotHaveComeBack(t *testing.T) {
 		{9, 0, history.Same},
 	} {
 		err, got := l.ProveCommand(c.index, c.epoch, 7), history.Same
-		if errors.As(err, new(*history.EpochError)) {
+		if undo, is := errors.AsType[*history.EpochError](err); is && undo.Gone {
 			got = history.Undone
 		} else if errors.As(err, new(*history.UnknownHistoryError)) {
 			got = history.Unknown

@@ -13,6 +13,9 @@ type EpochError struct {
 	Was, Epoch uint64
 	// FirstIndex is the first index at which the two histories may differ.
 	FirstIndex uint64
+	// Gone says that the command before the caller's position is known to be undone. Otherwise the cluster
+	// cannot tell which commands from FirstIndex on are, and which have come back under a new epoch.
+	Gone bool
 
 	// keptEpoch is 0 if it is Was.
 	keptEpoch uint64
@@ -33,8 +36,12 @@ func (e *EpochError) Error() string {
 	if e.keptProof != "" {
 		proof = "the proof " + e.keptProof
 	}
+	fate := "it cannot tell which of them come back, so look in the stream before you submit one again"
+	if e.Gone {
+		fate = "the command that you asked about is gone"
+	}
 	return fmt.Sprintf("the cluster was restored from a backup, put back from copies or formatted again (epoch %d, was %d): commands from index %d on may differ; "+
-		"undo their effects and subscribe again from there, with epoch %d and %s", e.Epoch, e.Was, e.FirstIndex, e.KeptEpoch(), proof)
+		"%s; undo their effects and subscribe again from there, with epoch %d and %s", e.Epoch, e.Was, e.FirstIndex, fate, e.KeptEpoch(), proof)
 }
 
 // KeptEpoch returns that of the position at FirstIndex, or 0 if no command comes before it.

@@ -1,6 +1,10 @@
 package history
 
-import "tidewater.example/tidewater/internal/stream"
+import (
+	"errors"
+
+	"tidewater.example/tidewater/internal/stream"
+)
 
 // Position is where a reader stands. It identifies all commands before it.
 type Position struct {
@@ -32,10 +36,13 @@ func (p Position) Prove(epoch stream.Epoch, branch stream.Branch) error {
 // restoredBefore is the index after the restored log, or 0 if the history began empty.
 func (l Lineage) ProveCommand(index, epoch, restoredBefore uint64) error {
 	err := Position{Index: index + 1, Epoch: epoch}.Prove(l.Epoch, l.Branch)
-	if err == nil || (epoch < l.Epoch.Number && index >= restoredBefore) {
-		return Final(err)
+	if err != nil && (epoch >= l.Epoch.Number || index < restoredBefore) {
+		return &UnknownHistoryError{Was: epoch, Epoch: l.Number()}
 	}
-	return &UnknownHistoryError{Was: epoch, Epoch: l.Number()}
+	if undo, is := errors.AsType[*EpochError](err); is {
+		undo.Gone = true
+	}
+	return Final(err)
 }
 
 // Admits is Prove for a node that is about to serve the block at the position. Without an error, false means not

@@ -26,7 +26,7 @@ const (
 //	1 | block
 //	2 | block | epoch | branch | CRC-32 of all before it, 4 bytes
 type Proof struct {
-	// Proof names the block. Its Trail is 0 in the proof of a read index or of an undo, which have only forks.
+	// Proof names the block. Its Trail is 0 in a proof that has only forks: that of an undo, and of some read indexes.
 	stream.Proof
 	// Lineage is the zero one for a block from before format 7.
 	Lineage Lineage

@@ -1423,8 +1423,11 @@ type EpochChanged struct {
 	// The first index at which it may differ from the caller's history.
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// After the undo, go on from there with this epoch and this proof. Either may be empty.
-	KeptEpoch     uint64 `protobuf:"varint,3,opt,name=kept_epoch,json=keptEpoch,proto3" json:"kept_epoch,omitempty"`
-	KeptProof     string `protobuf:"bytes,4,opt,name=kept_proof,json=keptProof,proto3" json:"kept_proof,omitempty"`
+	KeptEpoch uint64 `protobuf:"varint,3,opt,name=kept_epoch,json=keptEpoch,proto3" json:"kept_epoch,omitempty"`
+	KeptProof string `protobuf:"bytes,4,opt,name=kept_proof,json=keptProof,proto3" json:"kept_proof,omitempty"`
+	// The command that Await was asked about is known to be undone. If this is unset, the cluster cannot tell which commands
+	// from first_index on come back under a new epoch: undo them all the same, but look for one before you submit it again.
+	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1485,6 +1488,13 @@ func (x *EpochChanged) GetKeptProof() string {
 		return x.KeptProof
 	}
 	return ""
+}
+
+func (x *EpochChanged) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
 }
 
 // UnknownHistory says that nothing shows which of the caller's commands the cluster has. It may have all, or none.
@@ -1654,7 +1664,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\aStalled\"8\n" +
 	"\bEvidence\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\fR\x04tick\x12\x18\n" +
-	"\awarrant\x18\x02 \x01(\fR\awarrant\"\x83\x01\n" +
+	"\awarrant\x18\x02 \x01(\fR\awarrant\"\x97\x01\n" +
 	"\fEpochChanged\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1662,7 +1672,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\n" +
 	"kept_epoch\x18\x03 \x01(\x04R\tkeptEpoch\x12\x1d\n" +
 	"\n" +
-	"kept_proof\x18\x04 \x01(\tR\tkeptProof\"&\n" +
+	"kept_proof\x18\x04 \x01(\tR\tkeptProof\x12\x12\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"&\n" +
 	"\x0eUnknownHistory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch2\xf3\x03\n" +
 	"\x10SubscribeService\x12N\n" +

@@ -35,7 +35,11 @@ type Index struct {
 
 // IndexAt returns a core's read index. last is its newest block, which the command at the index may be yet to follow.
 func IndexAt(index uint64, epoch stream.Epoch, last stream.Header) Index {
-	next := history.Lineage{Epoch: epoch, Branch: last.Branch}.Present(index+1, last.Format)
+	lineage := history.Lineage{Epoch: epoch, Branch: last.Branch}
+	next := lineage.Present(index+1, last.Format)
+	if last.Format >= stream.Format7 && last.FirstIndex <= index && index < last.NextIndex() {
+		next.Proof = lineage.ProofText(last.Proof()) // Its hash outlasts a crash that gives the block a new epoch.
+	}
 	return Index{Index: index, Next: next, LeaseTime: last.Lease.Time, Restores: last.Restores}
 }
 

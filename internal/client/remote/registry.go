@@ -161,7 +161,8 @@ func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, e
 	own, _ := r.find(id, registered)
 	return archive.Standing{
 		Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own),
-		HasToken: own.GetHasToken(), Token: own.GetToken(), Replace: r.Replace,
+		ReportedTime: stream.Time(own.GetTime().AsTime().UnixMicro()),
+		HasToken:     own.GetHasToken(), Token: own.GetToken(), Replace: r.Replace,
 	}, err
 }
 

@@ -35,7 +35,7 @@ func ToConnect(err error) error {
 		return rpc.WithDetail(connect.NewError(connect.CodeOutOfRange, e), detail)
 	}
 	if e, ok := errors.AsType[*EpochError](err); ok {
-		detail := &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex, KeptEpoch: e.KeptEpoch(), KeptProof: e.KeptProof()}
+		detail := &v1.EpochChanged{Epoch: e.Epoch, FirstIndex: e.FirstIndex, KeptEpoch: e.KeptEpoch(), KeptProof: e.KeptProof(), Gone: e.Gone}
 		return rpc.WithDetail(connect.NewError(connect.CodeFailedPrecondition, e), detail)
 	}
 	if e, ok := errors.AsType[*history.UnknownHistoryError](err); ok {
@@ -96,7 +96,9 @@ func FinalError(err error, at Position) error {
 		case *v1.Lost:
 			return &LostError{Index: at.Index, Next: v.GetNextIndex()}
 		case *v1.EpochChanged:
-			return history.NewEpochError(at.Epoch, v.GetEpoch(), Position{Index: v.GetFirstIndex(), Epoch: v.GetKeptEpoch(), Proof: v.GetKeptProof()})
+			undo := history.NewEpochError(at.Epoch, v.GetEpoch(), Position{Index: v.GetFirstIndex(), Epoch: v.GetKeptEpoch(), Proof: v.GetKeptProof()})
+			undo.Gone = v.GetGone()
+			return undo
 		case *v1.UnknownHistory:
 			return &history.UnknownHistoryError{Was: at.Epoch, Epoch: v.GetEpoch()}
 		}

@@ -4,6 +4,7 @@ package core_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -124,35 +125,99 @@ func TestACloneThatWasOutdatedBeforeARestoreReleasesNoCommands(t *testing.T) {
 	knownbug.Always(t, cloneIssue, failure)
 }
 
-func TestACloneOfAnIdleArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		c, original := newCoreIn(t, stream.Format6), new(archivetest.Store)
+func TestACloneThatLacksWhatTheBackupReportsReleasesNoCommands(t *testing.T) {
+	beforeAndAfterFinalize(t, func(t *testing.T, c *cluster) {
+		original := new(archivetest.Store)
 		c.archiveOnce(original)
 		cloned := clone{copyOf(original), original, ""}
+		c.submitApart(c.dial(), 3)
 		c.archiveOnce(original)
-		c.submitApart(c.dial(), 6)
+		c.restoreAndGoOn(c.backUp())
 		c.outliveRetention()
-		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
-		failure = c.wrongExpiry()
+		if err := c.archiveAs("archiver", "", cloned); !isOutdated(err) {
+			t.Errorf("the clone's writer says %v", err)
+		}
+		c.must(c.wrongExpiry())
+		c.archiveOnce(original)
 	})
-	knownbug.Always(t, cloneIssue, failure)
+}
+
+func TestACloneOfAnIdleArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {
+	for host, register := range map[string]string{"": "", "another machine": "main"} {
+		virtual.Run(t, host, func(t *testing.T) {
+			c, original := newCoreIn(t, stream.Format6), new(archivetest.Store)
+			c.archiveOnce(original)
+			cloned := clone{copyOf(original), original, host}
+			c.archiveOnce(original)
+			c.submitApart(c.dial(), 6)
+			c.outliveRetention()
+			if err := c.archiveAs("archiver", register, cloned); !isOutdated(err) {
+				t.Errorf("the clone's writer says %v", err)
+			}
+			c.must(c.wrongExpiry())
+			c.must(c.archiveAs("archiver", register, clone{original, original, host}))
+		})
+	}
+}
+
+// mountCloneUnderFollower returns an error if the cores then delete commands.
+func (c *cluster) mountCloneUnderFollower() error {
+	objects := new(archivetest.Store)
+	c.followAside(objects, make(chan error, 1)) // It may refuse.
+	time.Sleep(5 * time.Second)
+	cloned := objects.Objects()
+	time.Sleep(20 * time.Second)
+	objects.SetObjects(cloned)
+	c.submitApart(c.dial(), 6)
+	c.outliveRetention()
+	return c.wrongExpiry()
 }
 
 func TestACloneThatIsMountedUnderAFollowerReleasesNoCommands(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.must(c.mountCloneUnderFollower())
+	})
+}
+
+func TestACloneThatIsMountedUnderAFollowerReleasesNoCommandsBeforeFinalize(t *testing.T) {
 	var failure error
+	virtual.Test(t, func(t *testing.T) { failure = newCoreIn(t, stream.Format6).mountCloneUnderFollower() })
+	knownbug.Always(t, cloneIssue, failure)
+}
+
+// A copy that has the same token may lack what was stored after that, and may yet be the one that goes on.
+func TestAStoreThatTakesNoTokenReleasesWhatItHadBeforeItsLast(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, objects := newCluster(t, 1), new(archivetest.Store)
-		c.followAside(objects, make(chan error, 1)) // It may refuse.
-		time.Sleep(5 * time.Second)
-		cloned := objects.Objects()
-		time.Sleep(20 * time.Second)
-		objects.SetObjects(cloned)
-		c.submitApart(c.dial(), 6)
-		c.outliveRetention()
-		failure = c.wrongExpiry()
+		c.submitApart(c.dial(), 3)
+		c.archiveOnce(objects)
+		refuse := func(prefix string) {
+			objects.Before(func(call, name string) error {
+				if call == "put" && strings.HasPrefix(name, prefix) {
+					return errors.New("read-only file system")
+				}
+				return nil
+			})
+		}
+		refuse("tokens/")
+		c.followAside(objects, make(chan error, 1))
+		c.submitApart(c.dial(), 3)
+		time.Sleep(15 * time.Second)
+		refuse("")
+		for _, step := range []struct{ before, oldest uint64 }{{3, 3}, {6, 4}} {
+			_ = c.trim(step.before, true) // It may have to wait.
+			time.Sleep(15 * time.Second)
+			if oldest := c.cores[0].Status().GetOldestIndex(); oldest < 3 || oldest > step.oldest {
+				t.Errorf("after a trim before %d, the log begins at %d", step.before, oldest)
+			}
+		}
+		objects.Before(nil)
+		time.Sleep(15 * time.Second)
+		if oldest := c.cores[0].Status().GetOldestIndex(); oldest != 6 {
+			t.Errorf("once the store is mended, the log begins at %d", oldest)
+		}
 	})
-	knownbug.Always(t, cloneIssue, failure)
 }
 
 // The cluster was restored elsewhere, and nobody can tell these cores.

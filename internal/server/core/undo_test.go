@@ -4,14 +4,12 @@ package core_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/consensus/metadata"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
@@ -124,21 +122,17 @@ func TestNoCommandThatComesBackUnderANewEpochIsCalledUndone(t *testing.T) {
 		_, err := c.first(reader, stored)
 		c.must(err) // so the cluster has the very same commands
 
-		_, err = c.first(reader, tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
-		var needless error
-		undo, told := errors.AsType[*tidewater.EpochError](err)
-		switch {
-		case told && undo.FirstIndex == stored.Index-1:
-			needless = fmt.Errorf("a reader without a proof: %w", err)
-		case err != nil && !errors.As(err, new(*tidewater.UnknownHistoryError)):
-			t.Errorf("a reader without a proof: %v", err)
+		for name, read := range c.waysToRead() {
+			_, err = read(tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
+			undo, told := errors.AsType[*tidewater.EpochError](err)
+			if !told || undo.FirstIndex != stored.Index-1 || undo.Gone || !strings.Contains(err.Error(), "cannot tell") {
+				t.Errorf("%s, without a proof: %v", name, err)
+			}
 		}
-		knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks", needless)
 	})
 }
 
 func TestNoReadIndexOfCommandsThatComeBackUnderANewEpochIsCalledUndone(t *testing.T) {
-	var needless error
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
 		c.advance()
@@ -149,11 +143,23 @@ func TestNoReadIndexOfCommandsThatComeBackUnderANewEpochIsCalledUndone(t *testin
 			c.must(err)
 		})
 		c.submitApart(c.dial(), 1)
-		if _, err := c.first(c.subscriber(c.addresses[0]).Reader, at); errors.As(err, new(*tidewater.EpochError)) {
-			needless = err
+		_, err := c.first(c.subscriber(c.addresses[0]).Reader, at)
+		c.must(err)
+	})
+}
+
+func TestAwaitSaysThatACommandIsGoneWhichARestoreHasUndone(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.advance()
+		backup := c.backUp()
+		at := c.advance()
+		c.restoreAndGoOn(backup)
+		_, err := c.dial().Await(c.ctx, tidewater.Arrival{Index: at.Index - 1, Epoch: at.Epoch, Name: "dispatch"})
+		if undo, told := errors.AsType[*tidewater.EpochError](err); !told || !undo.Gone || strings.Contains(err.Error(), "cannot tell") {
+			t.Errorf("got %v", err)
 		}
 	})
-	knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks", needless)
 }
 
 func TestAwaitCallsNoCommandUndoneThatComesBackUnderANewEpoch(t *testing.T) {

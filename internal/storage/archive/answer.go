@@ -6,6 +6,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"tidewater.example/tidewater/internal/consensus/metadata"
@@ -44,7 +45,9 @@ func (s *session) answer(ctx context.Context) error {
 
 func (s *session) answerQuestion(ctx context.Context, q metadata.Question) error {
 	wasAway := time.Since(s.answeredAt) > 2*noteEvery
-	if err := s.passToken(ctx, 0); err != nil {
+	err := s.passToken(ctx, 0)
+	unwritable, isUnwritable := errors.AsType[*tokenKeptError](err)
+	if err != nil && !isUnwritable {
 		return err
 	}
 	found, err := s.find(ctx, q.LastIndex)
@@ -52,6 +55,13 @@ func (s *session) answerQuestion(ctx context.Context, q metadata.Question) error
 		return err
 	}
 	found.Arrives = wasAway
+	if isUnwritable { // Another copy may yet win the token, so only what that has too may go.
+		reach := unwritable.kept.reachIn(max(found.Epoch, found.Branch))
+		if reach <= s.head.Oldest.FirstIndex {
+			return unwritable
+		}
+		found.NextIndex = min(found.NextIndex, reach)
+	}
 	return s.Registry.Confirm(ctx, q, found)
 }
 

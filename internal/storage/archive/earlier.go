@@ -76,7 +76,7 @@ func (v *verifier) checkWitnesses(ctx context.Context, a *Archive, folder epochF
 		if slices.Contains(a.epochs, earlier) {
 			continue
 		}
-		removed, err := has(ctx, a.store, earlier.trace())
+		removed, err := wasRemovedByFormat6(ctx, a.store, earlier)
 		if err != nil {
 			return err
 		}
@@ -86,4 +86,13 @@ func (v *verifier) checkWitnesses(ctx context.Context, a *Archive, folder epochF
 		}
 	}
 	return err
+}
+
+// wasRemovedByFormat6 reports whether a store shows what the retention of v0.5.0 leaves: a missing epoch's trace, and its own span.
+func wasRemovedByFormat6(ctx context.Context, s Store, missing epochFolder) (bool, error) {
+	span, err := recordedSpan(ctx, s)
+	if err != nil || span == 0 || span == keepAll {
+		return false, err
+	}
+	return has(ctx, s, missing.trace())
 }

@@ -2,6 +2,8 @@ package archive_test
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -41,11 +43,29 @@ func TestVerifyNoticesBeforeFinalizeThatACopyLacksAllOfAnEpoch(t *testing.T) {
 	}
 }
 
-// The archive records no retention, so none has removed the epoch.
-func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpoch(t *testing.T) {
-	b := newRestoredBed(t, stream.Format6)
+// cutToTrace leaves of the first epoch what v0.5.0's retention does. Unless span is 0, a writer has recorded that retention.
+func (b *bed) cutToTrace(span time.Duration) {
 	rest := firstEpoch + `(.receipt|/(manifest|starts|end|blocks|checkpoints|snapshots|gaps))`
-	b.store.SetObjects(cutCopies(b.store.Objects(), rest)[" "+rest])
+	objects := cutCopies(b.store.Objects(), rest)[" "+rest]
+	if span != 0 {
+		objects[fmt.Sprintf("retentions/%020d", span)] = []byte{}
+	}
+	b.store.SetObjects(objects)
+}
+
+func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpoch(t *testing.T) {
+	for _, span := range []time.Duration{0, math.MaxInt64} { // The last is that of a follower that keeps all.
+		b := newRestoredBed(t, stream.Format6)
+		b.cutToTrace(span)
+		if err := b.verify().Err(); err == nil || !strings.Contains(err.Error(), "all of this epoch is missing") {
+			t.Errorf("with the span %v, verify says %v", span, err)
+		}
+	}
+}
+
+func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpochBesideARetention(t *testing.T) {
+	b := newRestoredBed(t, stream.Format6)
+	b.cutToTrace(time.Microsecond)
 	var failure error
 	if b.verify().Err() == nil {
 		failure = errors.New("verify passes it")
@@ -66,8 +86,7 @@ func TestVerifyMissesNoEpochThatTheRetentionHasRemoved(t *testing.T) {
 
 func TestVerifyMissesNoEpochThatTheLastReleaseHasRemoved(t *testing.T) {
 	b := newRestoredBed(t, stream.Format6)
-	known := firstEpoch + `(.receipt|/(manifest|starts|end|blocks|checkpoints|snapshots|gaps))`
-	b.store.SetObjects(cutCopies(b.store.Objects(), known)[" "+known])
+	b.cutToTrace(time.Microsecond)
 	b.log.Finalize(stream.Format7)
 	b.log.Grow(1, "a")
 	b.write()

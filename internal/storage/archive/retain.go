@@ -22,7 +22,7 @@ func (s *session) expire(ctx context.Context, head Head) error {
 	if s.Retain == 0 {
 		return nil
 	}
-	recorded, err := s.recordedSpan(ctx)
+	recorded, err := recordedSpan(ctx, s.store)
 	now, span := max(head.Last.Time, s.reach().Time), stream.Time(0).Add(max(s.Retain, recorded))
 	if err != nil || now <= span {
 		return err

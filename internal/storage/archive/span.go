@@ -24,8 +24,8 @@ func parseSpan(name string) (time.Duration, bool) {
 }
 
 // recordedSpan returns 0 if there is none.
-func (w *Writer) recordedSpan(ctx context.Context) (time.Duration, error) {
-	spans, err := listAll(ctx, w.Store, spansFolder, parseSpan)
+func recordedSpan(ctx context.Context, s Store) (time.Duration, error) {
+	spans, err := listAll(ctx, s, spansFolder, parseSpan)
 	return slices.Max(append(spans, 0)), err
 }
 
@@ -34,7 +34,7 @@ func (w *Writer) recordSpan(ctx context.Context, follows bool) error {
 	if w.Retain == 0 && !follows {
 		return nil
 	}
-	recorded, err := w.recordedSpan(ctx)
+	recorded, err := recordedSpan(ctx, w.Store)
 	switch {
 	case err != nil:
 		return err

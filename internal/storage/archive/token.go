@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -31,8 +32,8 @@ var errOutdated = errors.New("another copy of this archive has been written sinc
 	"The other may have commands that the cores have deleted, so go on with that. If it is gone, run once with --register and " +
 	"--replace. To keep a clone, delete its object 'archive' and use another path")
 
-// token is the name of such an object: an epoch as readers know it, a count, and random text.
-// The numbers rise from each token to the next.
+// token is the name of such an object: an epoch as readers know it, a count, and random text with the token's reach.
+// The first two rise from each token to the next.
 type token string
 
 const tokenNumbers = 2
@@ -47,10 +48,23 @@ func parseToken(name string) (token, bool) {
 	return token(name), ok
 }
 
-// next returns a successor that no other writer draws.
-func (t token) next(epoch uint64) token {
+// next returns a successor that no other writer draws. The store has an epoch's commands before the index reach.
+func (t token) next(epoch, reach uint64) token {
 	numbers, _ := splitNumbers(t.rank(), tokenNumbers) // They are 0 if there has been no token.
-	return token(joinNumbers(max(numbers[0], epoch), numbers[1]+1) + "_" + rand.Text())
+	if numbers[0] > epoch {
+		epoch, reach = numbers[0], 0
+	}
+	return token(fmt.Sprintf("%s_%s-%d", joinNumbers(epoch, numbers[1]+1), rand.Text(), reach))
+}
+
+// reachIn returns the index before which an epoch's commands were stored before t was, and so are in each copy that has had t.
+func (t token) reachIn(epoch uint64) uint64 {
+	numbers, _ := splitNumbers(t.rank(), tokenNumbers)
+	reach, err := strconv.ParseUint(string(t[strings.LastIndex(string(t), "-")+1:]), 10, 64)
+	if err != nil || numbers[0] != epoch {
+		return 0
+	}
+	return reach
 }
 
 // isHeldBy reports whether a store with some tokens has had t. One of a higher rank is stored only after t was
@@ -59,9 +73,16 @@ func (t token) isHeldBy(stored []token) bool {
 	return t == "" || slices.ContainsFunc(stored, func(s token) bool { return s == t || s.rank() > t.rank() })
 }
 
+// tokenKeptError says that a store has had the log's token, and takes no new one.
+type tokenKeptError struct {
+	kept token
+	error
+}
+
+func (e *tokenKeptError) Unwrap() error { return e.error }
+
 // lastPass is a writer's latest exchange. It outlasts a session.
 type lastPass struct {
-	// While the log names token, no other copy has been written. So the writer goes on even if its store is put back.
 	token token
 	at    time.Time
 }
@@ -115,9 +136,13 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 	if last == "" && len(stored) > 0 { // The archive was moved, or registered anew.
 		last = slices.Max(stored)
 	}
-	next := last.next(max(s.Epoch, s.head.Last.Branch.Number))
+	reach := s.reach().NextIndex()
+	if s.lacking.Load() {
+		reach = 0
+	}
+	next := last.next(max(s.Epoch, s.head.Last.Branch.Number), reach)
 	if err := put(ctx, s.store, next.object(), nil); err != nil {
-		return err
+		return &tokenKeptError{token(standing.Token), err}
 	}
 	if err := s.Registry.PassToken(ctx, s.id, standing.Token, string(next)); err != nil {
 		return err
@@ -134,9 +159,13 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 // refuseIfOutdated is for a writer that has yet to store anything.
 func (w *Writer) refuseIfOutdated(ctx context.Context, id string) error {
 	standing, err := w.Registry.Standing(ctx, id)
-	if err == nil && standing.HasToken {
-		_, err = w.checkToken(ctx, id, standing)
+	switch {
+	case err != nil:
+		return err
+	case standing.Token == "":
+		return w.checkAgainstReport(ctx, standing)
 	}
+	_, err = w.checkToken(ctx, id, standing)
 	return err
 }
 
@@ -145,7 +174,7 @@ func (w *Writer) checkToken(ctx context.Context, id string, standing Standing) (
 	stored, err := listAll(ctx, w.Store, tokensFolder, parseToken)
 	named := token(standing.Token)
 	replaces := standing.Replace && w.pass.token == ""
-	if err != nil || replaces || named.isHeldBy(stored) || named == w.pass.token {
+	if err != nil || replaces || named.isHeldBy(stored) {
 		return stored, err
 	}
 	// An exchange for itself shows that no core was behind, and that no writer has passed the token during the listing.

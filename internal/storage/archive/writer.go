@@ -90,6 +90,8 @@ type Standing struct {
 	Claimed uint64
 	// Reported says that a writer has ever reported, even if it has taken its claim back.
 	Reported bool
+	// ReportedTime is that of the last block that it takes the archive to have.
+	ReportedTime stream.Time
 	// Question is zero unless a deletion waits for the writer.
 	Question metadata.Question
 	// HasToken is set for a registered archive from format 7 on. Token is empty until a writer has passed one.
