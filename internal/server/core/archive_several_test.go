@@ -84,8 +84,8 @@ func TestNoOldLookAtOneOfTwoArchivesLicensesADeletion(t *testing.T) {
 		c.await(0, "it says what the deletion waits for", func(s *v1.NodeStatus) bool {
 			return slices.ContainsFunc(s.GetAgreement().GetRetentionNotes(), func(n string) bool { return strings.Contains(n, "the archive b") })
 		})
-		whole := stores["a"].Objects()
 		for range 2 { // The look is a minute old at first, and then only a moment.
+			whole := stores["a"].Objects()
 			stores["a"].SetObjects(nil)
 			c.archiveAmong(stores, "b", "a")
 			c.must(c.wrongExpiry())

@@ -161,8 +161,7 @@ func TestACloneOfAnIdleArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {
 }
 
 // mountCloneUnderFollower returns an error if the cores then delete commands.
-func (c *cluster) mountCloneUnderFollower() error {
-	objects := new(archivetest.Store)
+func (c *cluster) mountCloneUnderFollower(objects *archivetest.Store) error {
 	c.followAside(objects, make(chan error, 1)) // It may refuse.
 	time.Sleep(5 * time.Second)
 	cloned := objects.Objects()
@@ -175,14 +174,45 @@ func (c *cluster) mountCloneUnderFollower() error {
 
 func TestACloneThatIsMountedUnderAFollowerReleasesNoCommands(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		c.must(c.mountCloneUnderFollower())
+		c, objects := newCluster(t, 1), new(archivetest.Store)
+		c.must(c.mountCloneUnderFollower(objects))
+		if problem := c.cores[0].Status().GetAgreement().GetArchives()[0].GetProblem(); !strings.Contains(problem, "--replace") {
+			t.Errorf("status has the problem %q", problem)
+		}
+		writer := c.archiver(objects)
+		writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history", Name: "main", Replace: true}
+		_, err := writer.Once(c.ctx)
+		c.must(err)
+		time.Sleep(time.Minute)
+		if c.wrongExpiry() == nil {
+			t.Error("the operator's word releases nothing")
+		}
+		c.checkArchive(objects, 1)
 	})
 }
 
 func TestACloneThatIsMountedUnderAFollowerReleasesNoCommandsBeforeFinalize(t *testing.T) {
 	var failure error
-	virtual.Test(t, func(t *testing.T) { failure = newCoreIn(t, stream.Format6).mountCloneUnderFollower() })
+	virtual.Test(t, func(t *testing.T) { 
+		failure = newCoreIn(t, stream.Format6).mountCloneUnderFollower(new(archivetest.Store))
+	})
+	knownbug.Always(t, cloneIssue, failure)
+}
+
+func TestACloneOfAnIdleFollowersArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		c, original := newCoreIn(t, stream.Format6), new(archivetest.Store)
+		stop := c.follow(c.archiver(original))
+		time.Sleep(2 * time.Minute)
+		cloned := clone{copyOf(original), original, ""}
+		time.Sleep(3 * time.Minute)
+		stop()
+		c.submitApart(c.dial(), 6)
+		c.outliveRetention()
+		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
+		failure = c.wrongExpiry()
+	})
 	knownbug.Always(t, cloneIssue, failure)
 }
 

@@ -32,6 +32,9 @@ var errOutdated = errors.New("another copy of this archive has been written sinc
 	"The other may have commands that the cores have deleted, so go on with that. If it is gone, run once with --register and " +
 	"--replace. To keep a clone, delete its object 'archive' and use another path")
 
+var errTokenLost = errors.New("is now an earlier copy of the archive, or a clone, so the cores delete nothing. Mount the " +
+	"latest copy again. If that is gone, run once with --register and --replace")
+
 // token is the name of such an object: an epoch as readers know it, a count, and random text with the token's reach.
 // The first two rise from each token to the next.
 type token string
@@ -83,6 +86,7 @@ func (e *tokenKeptError) Unwrap() error { return e.error }
 
 // lastPass is a writer's latest exchange. It outlasts a session.
 type lastPass struct {
+	// While the log names token, no other copy has been written. So the writer goes on copying even if its store is put back.
 	token token
 	at    time.Time
 }
@@ -176,6 +180,9 @@ func (w *Writer) checkToken(ctx context.Context, id string, standing Standing) (
 	replaces := standing.Replace && w.pass.token == ""
 	if err != nil || replaces || named.isHeldBy(stored) {
 		return stored, err
+	}
+	if named == w.pass.token {
+		return nil, fmt.Errorf("%s %w", w.Store, errTokenLost)
 	}
 	// An exchange for itself shows that no core was behind, and that no writer has passed the token during the listing.
 	if err := w.Registry.PassToken(ctx, id, standing.Token, standing.Token); err != nil {
