@@ -34,11 +34,12 @@ type Index struct {
 }
 
 // IndexAt returns a core's read index. last is its newest block, which the command at the index may be yet to follow.
-func IndexAt(index uint64, epoch stream.Epoch, last stream.Header) Index {
+// proof is that of its newest block with commands.
+func IndexAt(index uint64, epoch stream.Epoch, last stream.Header, proof stream.Proof) Index {
 	lineage := history.Lineage{Epoch: epoch, Branch: last.Branch}
 	next := lineage.Present(index+1, last.Format)
-	if last.Format >= stream.Format7 && last.FirstIndex <= index && index < last.NextIndex() {
-		next.Proof = lineage.ProofText(last.Proof()) // Its hash outlasts a crash that gives the block a new epoch.
+	if proof.Forks && proof.FirstIndex <= index && index < proof.FirstIndex+proof.Count {
+		next.Proof = lineage.ProofText(proof) // Its hash outlasts a crash that gives the block a new epoch.
 	}
 	return Index{Index: index, Next: next, LeaseTime: last.Lease.Time, Restores: last.Restores}
 }

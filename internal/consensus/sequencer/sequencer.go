@@ -71,6 +71,8 @@ func (c Cut) Block() stream.Block {
 type Sequencer struct {
 	table table
 	last  stream.Header // of the last finished block
+	// proof is that of the last finished block with commands, unless that is from before the checkpoint at which s began.
+	proof stream.Proof
 
 	// The open block.
 	time        stream.Time
@@ -136,6 +138,9 @@ func ReadTable(state record.State, read func(number uint64) (stream.Block, error
 
 // Last returns the header of the last finished block.
 func (s *Sequencer) Last() stream.Header { return s.last }
+
+// LastProof returns that of the last finished block with commands, or the zero one if it has seen none.
+func (s *Sequencer) LastProof() stream.Proof { return s.proof }
 
 // LastIndex returns the highest index handed out.
 func (s *Sequencer) LastIndex() uint64 { return s.nextIndex() - 1 }
@@ -405,8 +410,11 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 	// Cores come to an upgrade or a restore from checkpoints of their own.
 	realigns := header.Format != s.last.Format || header.Restores != s.last.Restores
 	*s = Sequencer{
-		table: s.table, last: header, checkpointed: s.checkpointed, checkpoint: s.checkpoint, err: s.err,
+		table: s.table, last: header, proof: s.proof, checkpointed: s.checkpointed, checkpoint: s.checkpoint, err: s.err,
 		sinceCheckpointBytes: s.sinceCheckpointBytes + bodyBytes + replayCostBytes,
+	}
+	if header.Count > 0 {
+		s.proof = header.Proof()
 	}
 	if (realigns && header.Number > 1) || s.checkpointDue() {
 		s.checkpoint = record.Checkpoint{Header: header, Table: s.table.snapshot()}

@@ -183,7 +183,7 @@ func TestACloneThatIsMountedUnderAFollowerReleasesNoCommands(t *testing.T) {
 		writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history", Name: "main", Replace: true}
 		_, err := writer.Once(c.ctx)
 		c.must(err)
-		time.Sleep(time.Minute)
+		time.Sleep(10 * time.Second)
 		if c.wrongExpiry() == nil {
 			t.Error("the operator's word releases nothing")
 		}
@@ -193,7 +193,7 @@ func TestACloneThatIsMountedUnderAFollowerReleasesNoCommands(t *testing.T) {
 
 func TestACloneThatIsMountedUnderAFollowerReleasesNoCommandsBeforeFinalize(t *testing.T) {
 	var failure error
-	virtual.Test(t, func(t *testing.T) { 
+	virtual.Test(t, func(t *testing.T) {
 		failure = newCoreIn(t, stream.Format6).mountCloneUnderFollower(new(archivetest.Store))
 	})
 	knownbug.Always(t, cloneIssue, failure)

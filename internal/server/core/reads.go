@@ -54,7 +54,7 @@ func (c *Core) joinRead() *readRound {
 // endReads is for a caller that holds mu.
 func (c *Core) endReads(answer paxos.ReadIndex) {
 	for len(c.reads) > 0 && c.reads[0].number <= answer.Round {
-		c.reads[0].at = current.IndexAt(answer.Index, c.machine.View().Me().Epoch, c.seq.Last())
+		c.reads[0].at = current.IndexAt(answer.Index, c.machine.View().Me().Epoch, c.seq.Last(), c.seq.LastProof())
 		close(c.reads[0].done)
 		c.reads = c.reads[1:]
 	}
