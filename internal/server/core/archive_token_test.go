@@ -235,6 +235,8 @@ func TestAStoreThatTakesNoTokenReleasesWhatItHadBeforeItsLast(t *testing.T) {
 		c.submitApart(c.dial(), 3)
 		time.Sleep(15 * time.Second)
 		refuse("")
+		c.submitApart(c.dial(), 1) // From here on the follower fails at once, each time it begins.
+		time.Sleep(10 * time.Second)
 		for _, step := range []struct{ before, oldest uint64 }{{3, 3}, {6, 4}} {
 			_ = c.trim(step.before, true) // It may have to wait.
 			time.Sleep(15 * time.Second)
