@@ -22,6 +22,7 @@ one that is put back under a follower.
 
 - **End the follower at an outdated store.** Two tests of stores that are put back failed, rightly: it would stop copying, and would not resume when the right volume returned.
 - **Let a store without a new token release all that it has.** A clone could store commands, fail at the token, and release them. Its original would then win, with a gap.
+- **Answer only while a session lasts.** One that cannot store a run fails at once, and cut the answer off. One run of the test in 20 showed it. A writer now answers after each failure too.
 - **Put the token's index into its rank.** The loser of an exchange could then outrank the winner.
 - **Take the read index's hash from the newest block.** That is often an empty one. The test passed once, and failed on its second run.
 - **Set `Gone` for readers after a restore from a backup.** A fork does not say whether it came from a last disk, and receivers know only the forks in a tick.

@@ -219,10 +219,12 @@ func (s *session) once(ctx context.Context) error {
 }
 
 // makeRoom applies the retention after a failure, since the store may be full, and returns that failure.
+// The cores may still delete what the store has, so it answers them too.
 func (s *session) makeRoom(ctx context.Context, failure error) error {
 	if isA[*RefusedError](failure) || errors.Is(failure, errOtherHistory) || ctx.Err() != nil || s.checkID(ctx) != nil {
 		return failure
 	}
+	_ = s.answer(ctx) // The failure says what is wrong, and the next try answers again.
 	return errors.Join(failure, s.expire(ctx, s.head))
 }
 
