@@ -90,6 +90,8 @@ type Standing struct {
 	Claimed uint64
 	// Reported says that a writer has ever reported, even if it has taken its claim back.
 	Reported bool
+	// ReportedTime is that of the last block that it takes the archive to have.
+	ReportedTime stream.Time
 	// Question is zero unless a deletion waits for the writer.
 	Question metadata.Question
 	// HasToken is set for a registered archive from format 7 on. Token is empty until a writer has passed one.
@@ -217,10 +219,12 @@ func (s *session) once(ctx context.Context) error {
 }
 
 // makeRoom applies the retention after a failure, since the store may be full, and returns that failure.
+// The cores may still delete what the store has, so it answers them too.
 func (s *session) makeRoom(ctx context.Context, failure error) error {
 	if isA[*RefusedError](failure) || errors.Is(failure, errOtherHistory) || ctx.Err() != nil || s.checkID(ctx) != nil {
 		return failure
 	}
+	_ = s.answer(ctx) // The failure says what is wrong, and the next try answers again.
 	return errors.Join(failure, s.expire(ctx, s.head))
 }
 
