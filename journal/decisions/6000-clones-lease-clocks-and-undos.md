@@ -15,6 +15,9 @@ Entry 5900 marked each remainder that 5100 to 5201 had named without a proof. Th
 **A replica that is far behind** dates a call too early, which is why 5201 took the machine's clock. Such a call is refused, and the verdict brings the replica
 up to date. So it is dated again, and asks once more. That costs one command, and only once 262,144 such attempts have ended.
 
+**An idle follower** now reports each run, about once a minute, where it kept quiet about empty blocks. I had feared that this would feed itself. In 6 idle minutes of
+virtual time the archive gains 6 objects either way, and the log of format 6 gains 222 empty blocks in place of 37. With tokens it gains 401 in place of 395.
+
 **Cost.** Before `finalize`, a store that is put back to before its last run needs `--replace` even if no command came between. From then on, so does
 one that is put back under a follower.
 
@@ -29,5 +32,4 @@ one that is put back under a follower.
 
 ## Left open
 
-Before `finalize`, a clone passes under a running follower, and after a follower that has had no command. The first needs a record that the follower's own reports
-do not overwrite. The second needs reports in an idle stream, each of which causes a block. Neither is a limit.
+Before `finalize`, a clone passes under a running follower. That needs a record which the follower's own reports do not overwrite, and is no limit.

@@ -200,7 +200,6 @@ func TestACloneThatIsMountedUnderAFollowerReleasesNoCommandsBeforeFinalize(t *te
 }
 
 func TestACloneOfAnIdleFollowersArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {
-	var failure error
 	virtual.Test(t, func(t *testing.T) {
 		c, original := newCoreIn(t, stream.Format6), new(archivetest.Store)
 		stop := c.follow(c.archiver(original))
@@ -210,10 +209,12 @@ func TestACloneOfAnIdleFollowersArchiveReleasesNoCommandsBeforeFinalize(t *testi
 		stop()
 		c.submitApart(c.dial(), 6)
 		c.outliveRetention()
-		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
-		failure = c.wrongExpiry()
+		if err := c.archiveAs("archiver", "", cloned); !isOutdated(err) {
+			t.Errorf("the clone's writer says %v", err)
+		}
+		c.must(c.wrongExpiry())
+		c.archiveOnce(original)
 	})
-	knownbug.Always(t, cloneIssue, failure)
 }
 
 // A copy that has the same token may lack what was stored after that, and may yet be the one that goes on.

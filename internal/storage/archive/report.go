@@ -24,9 +24,9 @@ type claim struct {
 	lacking atomic.Bool
 }
 
-// word is what a report says, apart from empty blocks. The cores hear nothing of those, or it would cause more.
+// word is what a report says. In an idle stream only its time moves, with each run, and that outdates a clone until there is a token.
 type word struct {
-	hasBlocks bool
+	time      stream.Time
 	nextIndex uint64
 	problem   string
 }
@@ -153,7 +153,7 @@ func (s *session) report(ctx context.Context, reach stream.Header, problem strin
 	if s.lacking.Load() {
 		reach, problem = stream.Header{}, cmp.Or(problem, lostText)
 	}
-	news := word{reach.Number != 0, reach.NextIndex(), problem}
+	news := word{reach.Time, reach.NextIndex(), problem}
 	if s.Registry == nil || (s.told != nil && *s.told == news) {
 		return nil
 	}
