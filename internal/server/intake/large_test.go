@@ -126,10 +126,13 @@ func TestLargeCommandsAreSpacedOutAndSentOnce(t *testing.T) {
 
 func TestALargeCommandWaitsAfterOneThatAnotherCoreTook(t *testing.T) {
 	withSpacedCluster(t, thinUplink, func(c *spacedCluster) {
-		for _, core := range c.cores {
-			core.NoteBlock(4 * stream.MaxCommandBytes)
-		}
-		if took := c.pipeline(largest(1)...); took[0] < 500*time.Millisecond {
+		// The block comes 0.1 s before the command. Its gap is 3.2 s, of which a core draws at least half.
+		time.AfterFunc(900*time.Millisecond, func() {
+			for _, core := range c.cores {
+				core.NoteBlock(4 * stream.MaxCommandBytes)
+			}
+		})
+		if took := c.pipeline(largest(1)...); took[0] < time.Second {
 			t.Errorf("it was committed after %v", took)
 		}
 	})
