@@ -164,6 +164,9 @@ func (s *session) resume(ctx context.Context) error {
 		s.logger().Warn("the archive has lost its last objects; copying them again", "lacks",
 			Gap{s.tip, pointOf(s.reached)}.String())
 	}
+	if err := s.checkAgainstClaim(ctx); err != nil {
+		return err
+	}
 	s.withdrawClaim(ctx, s.tip)
 	h, err := s.history(ctx, s.in, s.tip)
 	if err != nil {

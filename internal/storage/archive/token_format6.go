@@ -39,6 +39,21 @@ func (w *Writer) checkAgainstReport(ctx context.Context, standing Standing) erro
 	return &RefusedError{fmt.Errorf("%s: %w", w.Store, errOutdated)}
 }
 
+// checkAgainstClaim compares indexes too. After a fast clock the time stands still, or an undone epoch has a later one.
+func (s *session) checkAgainstClaim(ctx context.Context) error {
+	// A report outlasts a blackout only if the commands before it do. But a core that has missed one may tell of an undone report.
+	isComparable := s.reached.Number != 0 && s.reached.Branch.Number <= s.head.Last.Branch.Number
+	reach := max(s.reached.NextIndex(), s.tip.NextIndex)
+	if s.Registry == nil || !s.pass.at.IsZero() || !isComparable || reach >= s.claimed.Load() {
+		return nil
+	}
+	standing, err := s.Registry.Standing(ctx, s.id)
+	if err != nil || !standing.Reported || reach >= standing.Claimed || standing.Token != "" || standing.Replace {
+		return err
+	}
+	return &RefusedError{fmt.Errorf("%s: %w", s.Store, errOutdated)}
+}
+
 func (e *epoch) timeOfLastRun(ctx context.Context) (latest stream.Time, _ error) {
 	branches, err := listAll(ctx, e.store, e.branches(), parseBranch)
 	if err != nil {
