@@ -65,17 +65,12 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	if err := cmp.Or(r.check(), ctx.Err()); err != nil {
 		return Grant{}, err
 	}
-	began := time.Now()
 	if mayBeRepeated(r.ID) && dateOf(r.ID) == 0 {
-		r.BeganMillis = c.dateCall(ctx, began)
+		r.BeganMillis = c.dateCall(ctx)
 	}
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
 	grant, waited, err := c.takeInTurn(ctx, patient, &r)
-	if errors.Is(err, errCallTooOld) { // The replica may have been far behind. It has now come as far as that verdict.
-		r.BeganMillis = c.dateCall(ctx, began)
-		grant, waited, err = c.takeInTurn(ctx, patient, &r)
-	}
 	if c.asksLastInFormat6(ctx, claim, r, waited, err) {
 		last := r
 		last.TurnMillis = 0
@@ -93,12 +88,12 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	return grant, err
 }
 
-// dateCall returns a Unix time by the cores' clocks that is no later than the start of a call.
-// This machine's clock may be fast, so it only measures how long ago that was.
-func (c *Client) dateCall(ctx context.Context, began time.Time) uint64 {
+// dateCall returns the replica's Unix time, which by the cores' clocks is no later than now. This machine's clock may be fast.
+// A replica that is far behind dates a call so early that it is refused. The verdict brings it up to date for the next.
+func (c *Client) dateCall(ctx context.Context) uint64 {
 	var ms int64
 	_ = c.replica.Await(ctx, func(p replica.Progress) bool { // The request reports a replica that has ended.
-		ms = p.Time.Add(-time.Since(began)).UnixMilli()
+		ms = p.Time.UnixMilli()
 		return true
 	})
 	return uint64(max(ms, 1))

@@ -214,20 +214,19 @@ func TestAHeldUpClaimFromAFastClockTakesNothing(t *testing.T) {
 	})
 }
 
-func TestAClaimIsDatedByTheCoresHoweverFarItsReplicaIsBehind(t *testing.T) {
-	for forgottenAgo, want := range map[time.Duration]error{time.Minute: nil, -time.Second / 2: lease.ErrEnded} {
-		simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
-			s.progress.Time = time.Now().Add(-time.Hour)
-			s.lag = time.Second // So the call is under way in the second case.
-			horizon := time.Now().Add(-forgottenAgo).UnixMilli()
-			forgotten := fmt.Appendf(nil, `{"format7":true,"leases":[],"ended":{"undated":{"horizon":%d}}}`, horizon)
-			if err := s.table.UnmarshalJSON(forgotten); err != nil {
-				t.Fatal(err)
-			}
+func TestAClaimThroughAReplicaThatIsFarBehindIsRefusedOnce(t *testing.T) {
+	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+		s.progress.Time = time.Now().Add(-time.Hour)
+		horizon := time.Now().Add(-time.Minute).UnixMilli()
+		forgotten := fmt.Appendf(nil, `{"format7":true,"leases":[],"ended":{"undated":{"horizon":%d}}}`, horizon)
+		if err := s.table.UnmarshalJSON(forgotten); err != nil {
+			t.Fatal(err)
+		}
+		for _, want := range []error{lease.ErrEnded, nil} {
 			_, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "ada", TTL: time.Hour, ID: "5c1e"})
 			if !errors.Is(err, want) {
-				t.Errorf("with an attempt forgotten %v before the call: %v", forgottenAgo, err)
+				t.Errorf("got %v, want %v", err, want)
 			}
-		})
-	}
+		}
+	})
 }

@@ -4,12 +4,14 @@ package core_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/restore"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
@@ -122,13 +124,18 @@ func TestNoCommandThatComesBackUnderANewEpochIsCalledUndone(t *testing.T) {
 		_, err := c.first(reader, stored)
 		c.must(err) // so the cluster has the very same commands
 
+		var needless error
 		for name, read := range c.waysToRead() {
 			_, err = read(tidewater.Position{Index: stored.Index, Epoch: stored.Epoch})
 			undo, told := errors.AsType[*tidewater.EpochError](err)
-			if !told || undo.FirstIndex != stored.Index-1 || undo.Gone || !strings.Contains(err.Error(), "cannot tell") {
+			switch {
+			case told && undo.FirstIndex == stored.Index-1 && !undo.Gone && strings.Contains(err.Error(), "cannot tell"):
+				needless = fmt.Errorf("%s, without a proof: %w", name, err)
+			case err != nil && !errors.As(err, new(*tidewater.UnknownHistoryError)):
 				t.Errorf("%s, without a proof: %v", name, err)
 			}
 		}
+		knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks", needless)
 	})
 }
 

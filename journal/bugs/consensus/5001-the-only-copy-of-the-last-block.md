@@ -23,4 +23,8 @@ branch. A value from before the first step has no trail, and is refused as it is
 
 `TestVotesBringBackABlockWhoseOnlyCopyIsDamaged` fails without the fix, without the check of the trail, and without that of the blocks.
 
+**My first version could fork a core.** An independent review by a model showed it: a promise that was still held after a spare had replaced its
+sender proved a vote which the leader had renamed meanwhile (`TestThePromiseOfAReplacedMachineProvesNoVote`). The promise must now be of the sender's
+current machine. It must also be of its latest run, for a disk that comes back old. That last guard is by reasoning, and has no test.
+
 **Not covered:** a holder that has also applied slots after its last block, or whose last block is of a later branch.
