@@ -72,10 +72,10 @@ func (f configFile) Validate(app *kong.Application) error {
 // Resolve returns the file's value for a flag, unless the environment has one.
 // A flag tagged noconfig has the name of a node's setting, and another meaning.
 func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	values := f[flag.Name]
+	values, given := f[flag.Name]
 	joined := strings.Join(values, ",")
 	switch {
-	case values == nil || inEnvironment(flag) || flag.Tag.Has("noconfig"):
+	case !given || inEnvironment(flag) || flag.Tag.Has("noconfig"):
 		return nil, nil
 	case flag.Target.Kind() != reflect.Slice && len(values) > 1:
 		return nil, fmt.Errorf("it takes one value here, and the configuration has a list of %d", len(values))
@@ -87,7 +87,7 @@ func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any
 	return joined, nil
 }
 
-// apart returns the values for a flag in which a comma parts nothing.
+// apart returns the values for a flag in which a comma parts nothing. A key without a value is an empty list.
 func (s setting) apart() ([]any, error) {
 	if len(s) == 0 { // Without the flag, all keys would be read or allowed.
 		return nil, errors.New("the configuration has an empty list: give a value, or leave the line out")

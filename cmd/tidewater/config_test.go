@@ -136,4 +136,11 @@ func TestAListInTheConfigurationRepeatsItsFlag(t *testing.T) {
 			t.Errorf("%s with %q: %v", command, text, err)
 		}
 	}
+	for _, nothing := range []string{"", " []", " null", " ~", "\n#  - gate/", "\n  -", " [~]"} {
+		for key, command := range map[string]string{"allow": "issue --authority=a client b", "key": "tail"} {
+			if _, err := parse(key+":"+nothing+"\n", strings.Fields(command)...); err == nil || !strings.Contains(err.Error(), "empty list") {
+				t.Errorf("%s with %q: %v", command, key+":"+nothing, err)
+			}
+		}
+	}
 }
