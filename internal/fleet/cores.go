@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node/tunnel"
 )
 
 // maxAliases lets each core have two addresses besides its listed one.
@@ -20,6 +21,8 @@ type coreBook struct {
 	listed, rumored []string
 	// aliases are the other addresses at which a core has answered, such as those of a forwarder. The latest is first.
 	aliases []string
+	// reached are the seeds at which a core has answered this node's own dial.
+	reached []string
 	// last is where one answered last.
 	last string
 }
@@ -38,16 +41,34 @@ func (b *coreBook) noteRumor(cores []string) {
 }
 
 // noteCore takes the address of a core that has answered, and the list that it has told, if any.
-func (b *coreBook) noteCore(address string, cores []string) {
+// carried says that a receiver has made the call, which may have led it anywhere.
+func (b *coreBook) noteCore(address string, carried bool, cores []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if isListOfCores(cores) && !slices.Equal(cores, b.listed) {
-		b.listed, b.aliases = cores, nil // an alias may be that of a core that has left
+		b.listed, b.aliases, b.reached = cores, nil, nil // an alias may be that of a core that has left
 	}
 	b.last = address
+	if !carried && slices.Contains(b.seeds, address) {
+		b.reached = union(b.reached, []string{address})
+	}
 	if !slices.Contains(b.listed, address) {
 		b.aliases = union([]string{address}, b.aliases)
 		b.aliases = b.aliases[:min(len(b.aliases), maxAliases)]
+	}
+}
+
+// standing lets no receiver choose what this one dials for others.
+func (b *coreBook) standing(address string) tunnel.Standing {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case slices.Contains(b.listed, address), slices.Contains(b.reached, address):
+		return tunnel.Named
+	case slices.Contains(b.aliases, address):
+		return tunnel.Hearsay
+	default:
+		return tunnel.Unknown
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/node/tunnel"
 )
 
 const (
@@ -73,8 +74,8 @@ func (r *Reporter) Close() {
 // Cores returns the cores' addresses, as far as they are known.
 func (r *Reporter) Cores() []string { return r.cores.known() }
 
-// IsCore reports an address that a core has listed, or has answered at.
-func (r *Reporter) IsCore(address string) bool { return slices.Contains(r.cores.certain(), address) }
+// Standing says whether a tunnel may lead to an address.
+func (r *Reporter) Standing(address string) tunnel.Standing { return r.cores.standing(address) }
 
 // direct tells another receiver where the cores are. It names first those that this one is sure to reach.
 func (r *Reporter) direct(conn *transport.Conn) {
@@ -187,7 +188,7 @@ func (r *Reporter) reportTo(ctx context.Context, core polling) {
 	r.running.Go(func() { r.announce(answering, l) })
 	var report *v1.Sighting
 	for poll, err := core.first, error(nil); err == nil; err = l.receive(poll) {
-		r.cores.noteCore(core.address, poll.GetCores())
+		r.cores.noteCore(core.address, tunnel.IsCarried(l.RemoteAddr()), poll.GetCores())
 		if isListOfCores(poll.GetCores()) && poll.GetCoresListed() {
 			r.learn(poll.GetCores())
 		}

@@ -17,17 +17,28 @@ const openWithin = 2 * stream.DeliveryDeadline
 
 var errNoRequest = errors.New("the first frame names no address")
 
-// Carrier is a receiver's part. It dials only addresses of cores.
+// Standing is what a carrier knows of an address.
+type Standing int
+
+const (
+	// Unknown is refused.
+	Unknown Standing = iota
+	// Hearsay has led to a core, but perhaps only as another machine reads it. So it is passed on to other carriers, and never dialed.
+	Hearsay
+	// Named is a core's by the word of a core, or of this machine's operator.
+	Named
+)
+
+// Carrier is a receiver's part. It dials only addresses that are Named.
 type Carrier struct {
-	dialer *Dialer
-	isCore func(address string) bool
-	open   *quota.Calls
+	dialer   *Dialer
+	standing func(address string) Standing
+	open     *quota.Calls
 }
 
 // NewCarrier returns one that has up to most tunnels, of which no holder can take more than half and a few.
-// isCore must go by the word of cores alone.
-func NewCarrier(dialer *Dialer, isCore func(address string) bool, most int) *Carrier {
-	return &Carrier{dialer: dialer, isCore: isCore, open: quota.NewCalls(most / 2)}
+func NewCarrier(dialer *Dialer, standing func(address string) Standing, most int) *Carrier {
+	return &Carrier{dialer: dialer, standing: standing, open: quota.NewCalls(most / 2)}
 }
 
 // Serve is the handler of node.Tunnel.
@@ -64,14 +75,16 @@ func (c *Carrier) dialAsked(conn *transport.Conn) (net.Conn, error) {
 		return nil, errNoRequest
 	}
 	further, address := min(request[0], maxFurtherCarriers), string(request[1:])
-	if !c.isCore(address) {
+	switch standing := c.standing(address); {
+	case standing == Unknown, standing == Hearsay && further == 0:
 		return nil, fmt.Errorf("it knows of no core at %q", address)
-	}
-	// Otherwise each dial of a core that is down would spread through the fleet.
-	if further == 0 || !c.dialer.behindFirewall() {
+	case standing == Hearsay:
+		return c.dialer.dial(ctx, address, further-1, false)
+	case further == 0 || !c.dialer.behindFirewall(): // Otherwise each dial of a core that is down would spread through the fleet.
 		return c.dialer.Network.Dial(ctx, address)
+	default:
+		return c.dialer.dial(ctx, address, further-1, true)
 	}
-	return c.dialer.dial(ctx, address, further-1)
 }
 
 func refuse(conn *transport.Conn, cause error) {

@@ -51,15 +51,16 @@ type failing struct {
 
 // Dial implements transport.Network.
 func (d *Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return d.dial(ctx, address, maxFurtherCarriers)
+	return d.dial(ctx, address, maxFurtherCarriers, true)
 }
 
-func (d *Dialer) dial(ctx context.Context, address string, further byte) (net.Conn, error) {
+// dial asks only carriers unless direct is set.
+func (d *Dialer) dial(ctx context.Context, address string, further byte, direct bool) (net.Conn, error) {
 	var asked []string
-	begun, free := false, 0
+	free := 0
 	next := func() (hedge.Attempt[net.Conn], time.Duration) {
-		if !begun {
-			begun = true
+		if direct {
+			direct = false
 			return func(ctx context.Context) (net.Conn, error) { return d.Network.Dial(ctx, address) }, d.directHeadStart()
 		}
 		if len(asked) == 0 && !d.isFailing(address) {

@@ -51,7 +51,7 @@ func splice(conn *transport.Conn, plain net.Conn) {
 		buffer := make([]byte, maxFrameBytes)
 		for {
 			n, err := plain.Read(buffer)
-			if err != nil || conn.Write(buffer[:n]) != nil {
+			if n > 0 && conn.Write(buffer[:n]) != nil || err != nil { // TLS returns its last bytes together with its end.
 				break
 			}
 		}

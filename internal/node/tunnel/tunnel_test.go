@@ -88,8 +88,10 @@ func (f *firm) receiver(name string, handler func(*transport.Conn)) string {
 }
 
 func (f *firm) carrier(name string, dialer *tunnel.Dialer) string {
-	isCore := func(address string) bool { return address == core || address == deadCore }
-	return f.receiver(name, tunnel.NewCarrier(dialer, isCore, mostTunnels).Serve)
+	standing := func(address string) tunnel.Standing {
+		return map[string]tunnel.Standing{core: tunnel.Named, deadCore: tunnel.Named}[address]
+	}
+	return f.receiver(name, tunnel.NewCarrier(dialer, standing, mostTunnels).Serve)
 }
 
 func (f *firm) hub(name string) string { return f.carrier(name, f.dialer(name+"-own", f.network)) }
@@ -168,8 +170,13 @@ func TestADialThatHangsGoesOnAskingCarriers(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		f := newFirm(t)
 		began := time.Now()
-		isCore := func(string) bool { return time.Since(began) > time.Second } // as a hub that has just started
-		f.echoes(f.dialer("app", dropping{}, f.receiver("hub", tunnel.NewCarrier(f.dialer("own", f.network), isCore, mostTunnels).Serve)))
+		standing := func(string) tunnel.Standing {
+			if time.Since(began) <= time.Second { // as a hub that has just started
+				return tunnel.Unknown
+			}
+			return tunnel.Named
+		}
+		f.echoes(f.dialer("app", dropping{}, f.receiver("hub", tunnel.NewCarrier(f.dialer("own", f.network), standing, mostTunnels).Serve)))
 		if took := time.Since(began); took > 4*time.Second {
 			t.Errorf("it took %v", took)
 		}

@@ -124,7 +124,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		}
 	})
 	heads.HTTP, heads.Cores = reporter.Current.HTTP, reporter.Current.Nodes
-	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.IsCore, mostTunnels(limits)).Serve)
+	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.Standing, mostTunnels(limits)).Serve)
 	if config.Mount != nil {
 		config.Mount(n)
 	}
