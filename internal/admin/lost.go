@@ -13,6 +13,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/consensus/quorum"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
@@ -82,74 +83,125 @@ type lossPlan struct {
 
 // planLoss refuses a declaration that is not needed, or after which the cores would still wait. It cannot be taken back.
 func planLoss(r Report, names []string) (plan lossPlan, _ error) {
-	listed, lost := map[string]bool{}, map[string]bool{}
-	var whole int
-	var drafts []string
-	var format uint32
-	for _, n := range r.Nodes {
-		agreement := n.Detail.GetAgreement()
-		if agreement == nil {
-			continue
-		}
-		if slices.Contains(names, n.Name) {
-			return plan, fmt.Errorf("%s answers at %s, so the others need not go on without it", n.Name, n.Address)
-		}
-		format = max(format, n.Detail.GetFormat())
-		plan.running = append(plan.running, n.Address)
-		for _, core := range agreement.GetCores() {
-			listed[core.GetName()] = true
-			lost[core.GetName()] = lost[core.GetName()] || core.GetDiskLost()
-		}
-		if agreement.GetWhole() {
-			whole++
-		}
-		if agreement.GetWhole() && n.Detail.GetEpoch() == 0 {
-			drafts = append(drafts, n.Name)
-		}
-	}
-	if len(plan.running) == 0 {
+	s := survivorsOf(r)
+	if len(s.running) == 0 {
 		return plan, errors.New("no core answers; start those that can run")
 	}
 	for _, name := range names {
-		if !listed[name] {
+		if n, runs := s.running[name]; runs {
+			return plan, fmt.Errorf("%s answers at %s, so the others need not go on without it", name, n.Address)
+		}
+		if !slices.ContainsFunc(s.list.GetCores(), func(c *v1.CorePeer) bool { return c.GetName() == name }) {
 			return plan, fmt.Errorf("the cores that answer do not list %s", name)
 		}
-		if !lost[name] {
+		if !s.lost[name] {
 			plan.undeclared = append(plan.undeclared, name)
 		}
 	}
-	majority := quorum.Majority(r.Cores)
-	plan.mayBeOld = whole - majority
-	silent := silentCores(r, func(name string) bool { return lost[name] || slices.Contains(names, name) })
+	for _, n := range s.running {
+		plan.running = append(plan.running, n.Address)
+	}
+	slices.Sort(plan.running)
+	count := s.count(names)
+	plan.mayBeOld = count.whole - quorum.Majority(count.members)
 	switch {
 	case len(plan.undeclared) == 0:
 		return plan, nil
 	case r.Leader != "":
 		return plan, fmt.Errorf("%s leads, so no blackout waits for %s; use 'tidewater cores replace' or 'tidewater cores remove'",
 			r.Leader, strings.Join(plan.undeclared, ", "))
-	case len(drafts) > 0:
+	case len(s.drafts) > 0:
 		return plan, fmt.Errorf("the log of %s was formatted or restored, and waits for 'tidewater found', which needs every core. "+
 			"Start the missing cores, or spares from 'tidewater cores replace'. If no new history is to begin, empty those data folders",
-			strings.Join(drafts, ", "))
-	case stream.FormatOf(format) < stream.Format7:
+			strings.Join(s.drafts, ", "))
+	case stream.FormatOf(s.format) < stream.Format7:
 		return plan, errors.New("this needs format 7, which 'tidewater finalize' has not put in force; start a spare with 'tidewater cores replace'")
-	case whole < majority:
-		return plan, fmt.Errorf("only %d cores that answer have whole logs, and %d must; start more, or restore a backup", whole, majority)
-	case len(silent) > 0:
-		return plan, fmt.Errorf("the cores would still wait for %s; start each, or name it too", strings.Join(silent, ", "))
 	default:
-		return plan, nil
+		return plan, count.checkCommitsResume()
 	}
 }
 
-// silentCores returns the names of those that do not answer, and are not excused.
-func silentCores(r Report, excused func(name string) bool) (names []string) {
+// survivors is what the cores that answer in a blackout say. It goes by names, since one core may have many addresses.
+type survivors struct {
+	running map[string]Node
+	// list is the view of the one that knows the latest list of cores.
+	list *v1.Agreement
+	// lost has the cores that any of them knows as declared lost.
+	lost   map[string]bool
+	drafts []string
+	format uint32
+}
+
+func survivorsOf(r Report) survivors {
+	s := survivors{running: map[string]Node{}, lost: map[string]bool{}}
 	for _, n := range r.Nodes {
-		if n.Role == identity.Core && n.Detail.NodeStatus == nil && !excused(n.Name) {
-			names = append(names, n.Name)
+		agreement := n.Detail.GetAgreement()
+		if agreement == nil {
+			continue
+		}
+		s.running[n.Name], s.format = n, max(s.format, n.Detail.GetFormat())
+		if s.list == nil || agreement.GetGeneration() > s.list.GetGeneration() {
+			s.list = agreement
+		}
+		for _, core := range agreement.GetCores() {
+			s.lost[core.GetName()] = s.lost[core.GetName()] || core.GetDiskLost()
+		}
+		if agreement.GetWhole() && n.Detail.GetEpoch() == 0 {
+			s.drafts = append(s.drafts, n.Name)
 		}
 	}
-	return names
+	return s
+}
+
+// headcount is the list of cores as it would be after a declaration.
+type headcount struct {
+	// Of the members, present answer, and whole of those have whole logs. A learner is none.
+	members, present, whole, witnessesPresent int
+	// witnesses are all of those, and silent the cores that neither answer nor are given up.
+	witnesses, silent []string
+}
+
+func (s survivors) count(givenUp []string) (h headcount) {
+	for _, core := range s.list.GetCores() {
+		name, role := core.GetName(), metadata.Role(core.GetRole())
+		n, runs := s.running[name]
+		if !runs && !s.lost[name] && !slices.Contains(givenUp, name) {
+			h.silent = append(h.silent, name)
+		}
+		if role == metadata.Learner {
+			continue
+		}
+		h.members++
+		if role == metadata.Voter {
+			h.witnesses = append(h.witnesses, name)
+		}
+		if !runs {
+			continue
+		}
+		h.present++
+		if role == metadata.Voter {
+			h.witnessesPresent++
+		}
+		if n.Detail.GetAgreement().GetWhole() {
+			h.whole++
+		}
+	}
+	return h
+}
+
+// checkCommitsResume applies the rule of recovery, and then that of a quorum.
+func (h headcount) checkCommitsResume() error {
+	switch majority := quorum.Majority(h.members); {
+	case h.whole < majority:
+		return fmt.Errorf("only %d cores that answer and may vote have whole logs, and %d must; start more, or restore a backup", h.whole, majority)
+	case len(h.silent) > 0:
+		return fmt.Errorf("the cores would still wait for %s; start each, or name it too", strings.Join(h.silent, ", "))
+	case !quorum.Decides(h.members, h.present, h.witnessesPresent):
+		return fmt.Errorf("every commit needs one of the witnesses %s, and none answers; start one, or a spare for one with 'tidewater cores replace'",
+			strings.Join(h.witnesses, ", "))
+	default:
+		return nil
+	}
 }
 
 func (p lossPlan) risk() string {

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core"
 )
@@ -117,5 +119,46 @@ func TestNoDiskIsDeclaredLostWhileTheCoresWaitForAFounding(t *testing.T) {
 		s.boot(0, 1)
 		s.awaitWaiting(0, "tidewater found")
 		s.refusesLoss("waits for 'tidewater found'", "core-3")
+	})
+}
+
+func TestNotAllWitnessesAreDeclaredLost(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 7))
+		s.goOn()
+		s.stop(6)
+		s.await(0, "the core is set aside", func(*v1.NodeStatus) bool { return s.cores[0].Seats().Frozen })
+		var witnesses, rest []int
+		var names []string
+		for i, seat := range s.cores[0].Seats().Seats {
+			if seat.Role == metadata.Voter {
+				witnesses, names = append(witnesses, i), append(names, seat.Name)
+			} else {
+				rest = append(rest, i)
+			}
+		}
+		time.Sleep(time.Second) // Every disk gets the list.
+		s.cutPower(0, 1, 2, 3, 4, 5)
+		s.disks[6].PowerCut()
+		s.boot(rest...)
+		s.refusesLoss("one of the witnesses "+strings.Join(names, ", "), names...)
+
+		s.replace(witnesses[0], s.newAddress())
+		s.boot(witnesses[0])
+		_, err := s.declareLost(nil, names[1:]...)
+		s.must(err)
+		s.serve(append(rest, witnesses[0])...)
+	})
+}
+
+func TestADiskIsDeclaredLostWhateverAddressesTheOperatorHas(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := withSpares(newCluster(t, 3))
+		s.goOn()
+		s.cutPower(0, 1, 2)
+		s.boot(0, 1)
+		cores := []string{s.addresses[0], s.addresses[1], s.newAddress()}
+		s.must(s.operator().DeclareLost(s.ctx, s.folder, cores, []string{"core-3"}, func(string) error { return nil }))
+		s.serve(0, 1)
 	})
 }
