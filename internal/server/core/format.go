@@ -22,7 +22,8 @@ const returnsWithin = 3 * stream.DeliveryDeadline
 
 // firstFormat is the earliest format in which a core serves.
 type firstFormat struct {
-	format stream.Format
+	// made is that of the release which made the log, if that has no commands.
+	made stream.Format
 	// reached is closed by reach, once the log has a block of that format.
 	reached chan struct{}
 	reach   func()
@@ -30,12 +31,11 @@ type firstFormat struct {
 	objection error
 }
 
-// newFirstFormat gives a log without commands the format of the release that made it, so a new cluster has nothing to finalize.
 func newFirstFormat(log *store.Log, seq *sequencer.Sequencer) firstFormat {
-	f := firstFormat{format: stream.Oldest, reached: make(chan struct{})}
+	f := firstFormat{made: stream.Oldest, reached: make(chan struct{})}
 	f.reach = sync.OnceFunc(func() { close(f.reached) })
 	if seq.LastIndex() == 0 {
-		f.format = max(f.format, log.Version())
+		f.made = max(f.made, log.Version())
 	}
 	return f
 }
@@ -77,14 +77,17 @@ func (c *Core) tryFirstFormat(ctx context.Context) error {
 	if err != nil || !c.lacksFirstFormat() {
 		return err
 	}
+	c.mu.Lock()
+	format := c.formatToServe()
+	c.mu.Unlock()
 	// A format cannot be taken back, so a roll that has skipped a release must halt at its first core.
-	if c.first.format == stream.Oldest {
+	if format == stream.Oldest {
 		err = c.checkNoneIsTooOld(ctx)
 		if err != nil {
 			return err
 		}
 	}
-	return c.finalize(ctx, c.first.format)
+	return c.finalize(ctx, format)
 }
 
 // checkNoneIsTooOld takes a node for stopped only if it stays silent. It may be restarting, or have reported to this
@@ -127,8 +130,16 @@ func (c *Core) awaitFirstFormat(ctx context.Context) error {
 	return fmt.Errorf("%s: %w", cmp.Or(c.standing.waiting, "the core is starting"), context.Cause(ctx))
 }
 
-// beforeFirstFormat needs c.mu, as do all below.
-func (c *Core) beforeFirstFormat() bool { return c.seq.Last().Format < c.first.format }
+// formatToServe lets the founders of a new cluster begin in the format that made their logs, so that it has nothing to finalize.
+// A log that has joined later says nothing of the others' release. It needs c.mu, as do all below.
+func (c *Core) formatToServe() stream.Format {
+	if c.machine.Bootstrap().Founders[c.self] == 0 {
+		return stream.Oldest
+	}
+	return c.first.made
+}
+
+func (c *Core) beforeFirstFormat() bool { return c.seq.Last().Format < c.formatToServe() }
 
 // noteFormat is called after each turn.
 func (c *Core) noteFormat() {
@@ -139,9 +150,9 @@ func (c *Core) noteFormat() {
 
 func (c *Core) whyNoFirstFormat() string {
 	if c.first.objection != nil {
-		return fmt.Sprintf("format %d must be in force first, but %v", c.first.format, c.first.objection)
+		return fmt.Sprintf("format %d must be in force first, but %v", c.formatToServe(), c.first.objection)
 	}
-	return fmt.Sprintf("putting format %d in force", c.first.format)
+	return fmt.Sprintf("putting format %d in force", c.formatToServe())
 }
 
 // waitingBytes returns how much the intake has that may be ordered now.

@@ -75,3 +75,42 @@ func TestNothingIsServedInFormat5AndAnOlderNodeHaltsTheRoll(t *testing.T) {
 		c.check(1, 1)
 	})
 }
+
+// The draft joins, since its core was no founder. Cores of the earlier release would exit at a new format.
+func TestAMistakenFormatFinalizesNothing(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3)
+		format := func(i int, format stream.Format) {
+			id := store.Identity{Cluster: c.authority.Core(i).Cluster(), Core: record.Core(i), Cores: len(c.cores)}
+			c.must(store.FormatIn(format, c.disks[i], dataDir, id, 0))
+		}
+		for i := range c.cores {
+			c.stop(i)
+			c.disks[i].Replace(dataDir, nil)
+		}
+		format(0, stream.Oldest)
+		format(1, stream.Oldest)
+		c.founding = true
+		for i := range c.cores {
+			c.start(i)
+		}
+		for i := range c.cores {
+			c.awaitReady(i)
+		}
+		c.submit(c.dial(), 3, 10)
+
+		c.stop(2)
+		c.disks[2].Replace(dataDir, nil)
+		format(2, stream.Latest)
+		for range 2 {
+			c.start(2)
+			c.awaitReady(2)
+			c.submit(c.dial(), 3, 10)
+			c.check(2, 1)
+			if got := c.cores[0].Status().GetFormat(); got != uint32(stream.Oldest) {
+				t.Fatalf("format %d is in force", got)
+			}
+			c.stop(2)
+		}
+	})
+}
