@@ -66,6 +66,19 @@ func (s *site) mount(root string, pod podSpec, holder string) {
 	s.check(errors.Join(os.WriteFile(key, []byte(s.read(s.credentials(holder))), 0o600), os.Chown(key, 0, group), os.Chmod(key, cmp.Or(pod.Volumes[0].Secret.DefaultMode, 0o644)|0o440)))
 }
 
+// The root file system is read-only, and a node that cannot write to /tmp keeps in memory what it would put there.
+func TestEveryPodHasAFolderForTemporaryFiles(t *testing.T) {
+	for _, file := range []string{"cores/cores.yaml", "receiver/receiver.yaml"} {
+		found := false
+		for _, m := range (&site{t: t}).readPod(file).Containers[0].VolumeMounts {
+			found = found || m.MountPath == "/tmp"
+		}
+		if !found {
+			t.Errorf("%s mounts nothing at /tmp", file)
+		}
+	}
+}
+
 // TestKubernetesPodsStart runs the manifests' containers as processes of their user.
 func TestKubernetesPodsStart(t *testing.T) {
 	processtest.Parallel(t, processtest.LargeCluster)

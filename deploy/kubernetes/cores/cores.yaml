@@ -86,6 +86,7 @@ spec:
             - {name: credentials, mountPath: /etc/tidewater/node.pem, subPathExpr: $(POD).pem, readOnly: true}
             - {name: data, mountPath: /var/lib/tidewater}
             - {name: run, mountPath: /run/tidewater}
+            - {name: tmp, mountPath: /tmp}
       volumes:
         - name: credentials
           secret:
@@ -93,6 +94,8 @@ spec:
             defaultMode: 288 # 0440, since a core refuses the default of 0644
         - name: run
           emptyDir: {medium: Memory}
+        - name: tmp # for the pages of stalled readers
+          emptyDir: {}
   volumeClaimTemplates:
     - metadata:
         name: data
