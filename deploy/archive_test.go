@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	moveLogAway = `find -H /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/before-restore.XXXXXX)" {} +`
+	moveLogAway = `find -H /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(runuser -u tidewater -- mktemp -d /var/lib/tidewater/before-restore.XXXXXX)" {} +`
 	archiveOnce = "tidewater archive --to /mnt/backup/archive --register main"
 	fromArchive = "tidewater restore" + withConfig + " --from /mnt/backup/archive"
 )

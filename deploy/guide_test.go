@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -35,6 +37,7 @@ func TestOperationsGuide(t *testing.T) {
 		{"blackout, and a spare machine", func() { s.underLoad(s.blackoutWithSpare) }},
 		{"check a data folder", func() { s.underLoad(s.verifyAndRepair) }},
 		{"back up and restore", s.backUpAndRestore},
+		{"go back from an upgrade in one stop", s.goBackFromOneStop},
 		{"trim", s.trim},
 	} {
 		passed := t.Run(step.name, func(t *testing.T) {
@@ -230,19 +233,55 @@ func (s *site) backUpAndRestore() {
 	})
 
 	s.stop(cores...)
-	for _, core := range cores {
-		s.follow(core,
-			`find -H /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(mktemp -d /var/lib/tidewater/before-restore.XXXXXX)" {} +`,
-			"tidewater restore"+withConfig+" --from /mnt/backup/monday")
-	}
-	s.start(cores...)
-	s.follow(adminMachine, "tidewater found", "tidewater found")
-	s.awaitHealth()
+	s.restoreMonday()
 	s.underLoad(func() {
 		s.awaitStatus("the depots follow the new epoch", func(r report) bool {
 			return !slices.ContainsFunc(r.Nodes, func(n nodeReport) bool { return n.Detail.Epoch == before || n.Detail.Epoch != r.Nodes[0].Detail.Epoch })
 		})
 	})
+}
+
+// restoreMonday takes stopped cores back to Monday's backup.
+func (s *site) restoreMonday() {
+	for _, core := range cores {
+		s.follow(core,
+			`find -H /var/lib/tidewater -maxdepth 1 -type f ! -name revocations.pem -exec mv -t "$(runuser -u tidewater -- mktemp -d /var/lib/tidewater/before-restore.XXXXXX)" {} +`,
+			"tidewater restore"+withConfig+" --from /mnt/backup/monday")
+	}
+	s.start(cores...)
+	s.follow(adminMachine, "tidewater found", "tidewater found")
+	s.awaitHealth()
+}
+
+// goBackFromOneStop stops and backs up in the guide's order, while a client submits for as long as it can.
+func (s *site) goBackFromOneStop() {
+	_, steps, _ := strings.Cut(s.guide, "upgrade in one stop:")
+	before, _, _ := strings.Cut(steps, "Stop all nodes")
+	backUp := func(core string) {
+		s.check(os.RemoveAll(s.local(core, "/mnt/backup/monday")))
+		s.follow(core, "tidewater backup"+withConfig+" --to /mnt/backup/monday")
+	}
+	backsUpFirst := strings.Contains(strings.ToLower(before), "back up")
+	if backsUpFirst {
+		backUp(cores[0])
+	}
+	s.underLoad(func() { s.stop(cores[:3]...) })
+	s.stop(cores[3:]...)
+	if !backsUpFirst {
+		ends := map[string]int{}
+		for _, core := range cores {
+			line := regexp.MustCompile(`commands +\d+ to (\d+)`).FindStringSubmatch(s.follow(core, "tidewater verify"+withConfig))
+			end, err := strconv.Atoi(line[1])
+			s.check(err)
+			ends[core] = end
+		}
+		backUp(slices.MaxFunc(cores, func(a, b string) int { return ends[a] - ends[b] }))
+	}
+	s.restoreMonday()
+	if got := s.awaitHealth().LastIndex; got < slices.Max(slices.Collect(maps.Keys(s.acked))) {
+		s.t.Fatalf("the log ends at %d, before the last acknowledged command", got)
+	}
+	s.underLoad(func() {})
 }
 
 func (s *site) trim() {

@@ -43,13 +43,17 @@ func (s *shelf) write() string {
 	return text
 }
 
+// owned is a file that gets what the nodes' user prints, such as the folders that it makes.
+func (s *shelf) owned() string { return filepath.Join(s.backups, "owned") }
+
 // run runs the block that has a text, and reports whether it succeeded.
 func (s *shelf) run(text string) bool {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readGuide(s.t), -1) {
 		if strings.Contains(block[1], text) {
 			script := strings.NewReplacer(" -o tidewater", "", "/var/lib/tidewater", s.dir, "/run/tidewater", s.dir+"/run", "/mnt/backup", s.backups,
-				"systemctl", ":", "runuser", ":").Replace(block[1])
-			return exec.CommandContext(s.t.Context(), "sh", "-c", script).Run() == nil
+				"systemctl", ":", asNodeUser+"tidewater", ":", asNodeUser, "own ").Replace(block[1])
+			own := `own() { "$@" | tee -a ` + s.owned() + "; }\n"
+			return exec.CommandContext(s.t.Context(), "sh", "-c", own+script).Run() == nil
 		}
 	}
 	s.t.Fatalf("the guide has no block with %q", text)
@@ -87,5 +91,17 @@ func TestRecipesFollowALinkToTheDataFolder(t *testing.T) {
 	s.check(os.Symlink(s.dir, linked.dir))
 	if !linked.run(restore) || s.holds(log, false) {
 		t.Error("the recipe leaves the log in place")
+	}
+}
+
+// The restore that takes another back runs as that user, and mktemp lets nobody else in.
+func TestTheNodesUserOwnsTheLogThatARestoreKeeps(t *testing.T) {
+	s := newShelf(t)
+	s.write()
+	s.run(restore)
+	kept, err := filepath.Glob(s.dir + restore + ".*")
+	s.check(err)
+	if owned, _ := os.ReadFile(s.owned()); len(kept) != 1 || !strings.Contains(string(owned), kept[0]) {
+		t.Errorf("the log is kept in %q, and the user has made %q", kept, owned)
 	}
 }

@@ -96,9 +96,12 @@ func (s *site) credentials(name string) string {
 	return s.path("keelhaul", "credentials", name+".pem")
 }
 
+// asNodeUser begins a command of root's that the nodes' user is to run.
+const asNodeUser = "runuser -u tidewater -- "
+
 // local turns the paths and addresses of the guide into those of a machine here.
 func (s *site) local(machine, text string) string {
-	pairs := []string{" -o tidewater", "", "/etc/tidewater", s.path(machine), "/var/lib/tidewater", s.path(machine, "data"), "/mnt/backup", s.path("backup"),
+	pairs := []string{" -o tidewater", "", asNodeUser, "", "/etc/tidewater", s.path(machine), "/var/lib/tidewater", s.path(machine, "data"), "/mnt/backup", s.path("backup"),
 		"/run/tidewater", s.path(machine + "-run")}
 	for name, address := range s.addresses {
 		pairs = append(pairs, name+":7400", address)
