@@ -127,22 +127,21 @@ func (l *links) send(s paxos.Send) {
 		if p := l.peers[c]; bulk {
 			p.sendPayload(s, head, payload)
 		} else if conn := p.control.conn.Load(); conn != nil {
-			conn.Send(head, payload)
+			p.sendControl(conn, s.Message, head)
 		} else {
 			p.hold(head)
 		}
 	}
 }
 
-// sendPayload sends no batch again whose first copy only waits its turn. On a thin link each copy would slow the others.
-// Batches come only from the machine's goroutine.
+// sendPayload gets batches only from the machine's goroutine.
 func (p *peer) sendPayload(s paxos.Send, head, payload []byte) {
-	batch, isBatch := s.Message.(paxos.Batch)
-	if isBatch && s.Again && slices.ContainsFunc(p.payload[:], func(s *socket) bool { return s.outflow.brings(batch.ID) }) {
+	_, isBatch := s.Message.(paxos.Batch)
+	if isBatch && s.Again && !p.takesAgain(subjectOf(s.Message, p.self)) {
 		return
 	}
 	if via, conn := p.connFor(s); conn != nil && conn.Send(head, payload) && isBatch {
-		via.outflow.note(conn, batch.ID)
+		via.outflow.note(conn, subjectOf(s.Message, p.self), len(payload))
 	}
 }
 

@@ -45,6 +45,7 @@ type peer struct {
 	node    *node.Node
 	read    func(conn *transport.Conn, dialed bool) error
 	place   record.Core
+	self    record.Core
 	target  atomic.Pointer[target]
 	moved   wake.Signal
 	control *socket
@@ -61,6 +62,7 @@ type peer struct {
 	// These belong to watch. heardAt is when the peer last heard this core, and
 	// replacedAt when stuckDoublings last rose.
 	width               flow.Width
+	congestion          congestion
 	stuckDoublings      int
 	heardAt, replacedAt time.Duration
 
@@ -115,6 +117,7 @@ type socket struct {
 
 func newPeer(n *node.Node, place record.Core, widths []int, read func(*transport.Conn, bool) error) *peer {
 	p := &peer{node: n, read: read, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: flow.NewWidth(widths...)}
+	p.self, p.congestion = n.Credentials().Self().Core, newCongestion()
 	for i := range p.payload {
 		p.payload[i] = &socket{protocol: node.Payload, number: i, retry: wake.New()}
 	}

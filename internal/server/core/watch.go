@@ -48,6 +48,9 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 	}
 	usage, idle := flow.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
 	patience := max(minStuckFor, stuckDials*usage.DialTime)
+	if p.congestion.observe(now, sight{}); p.congestion.lasts() {
+		patience <<= mostStuckDoublings
+	}
 	for s := range p.sockets() {
 		conn := s.conn.Load()
 		if conn == nil {
@@ -56,9 +59,10 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 		if conn != s.watched {
 			s.watched, s.sent, s.workedAt = conn, 0, now
 		}
-		flowed := s.outflow.look(now, conn)
+		found := s.outflow.look(now, conn)
+		p.congestion.observe(now, found)
 		sent, queued := conn.Sent(), conn.Queued() > 0
-		if heard && (!queued || sent != s.sent || flowed) {
+		if found.clogged || heard && (!queued || sent != s.sent || found.carriedBytes > 0) {
 			s.workedAt = now
 		}
 		switch {
