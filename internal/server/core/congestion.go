@@ -24,6 +24,7 @@ import (
 const (
 	// congestedFor is how long one sign of congestion counts. On a full link every connection to a peer may wait that long for its retry.
 	congestedFor = stream.DeliveryDeadline
+	recentFor    = 4 * congestedFor
 	// The control messages on one subject take 1/subjectShare of what the link carries, which leaves most of it
 	// to the batches that they are about. But one may go after longestSpacing.
 	subjectShare, longestSpacing = 16, stream.DeliveryDeadline / 2
@@ -52,6 +53,9 @@ func (c *congestion) observe(now time.Duration, found sight) {
 }
 
 func (c *congestion) lasts() bool { return c.lookedAt < c.until }
+
+// isRecent lasts longer, since a link that has just emptied is no faster for that.
+func (c *congestion) isRecent() bool { return c.until > 0 && c.lookedAt < c.until+recentFor }
 
 // rate is in bytes a second.
 func (c *congestion) rate() float64 { return c.carried.PerSecond(c.lookedAt) }
@@ -121,7 +125,7 @@ func (p *peer) takesAgain(batch subject) bool {
 	if slices.ContainsFunc(p.payload[:], func(s *socket) bool { return (congested || s.outflow.flowing) && s.outflow.holds(batch) }) {
 		return false
 	}
-	if !congested {
+	if !p.congestion.isRecent() {
 		return true
 	}
 	waiting := 0

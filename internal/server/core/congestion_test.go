@@ -1,0 +1,151 @@
+package core_test
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/virtual"
+)
+
+// sharedLine is one line for all that is dialed over it. Once it is thin, its connections take turns by the packet.
+type sharedLine struct {
+	transport.Network
+
+	mu      sync.Mutex // guards the fields below, and those of the connections
+	changed *sync.Cond
+	conns   []*lineConn
+	thin    bool
+	dials   int
+}
+
+func (l *sharedLine) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := l.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conns, l.dials = append(l.conns, &lineConn{Conn: conn, line: l}), l.dials+1
+	return l.conns[len(l.conns)-1], nil
+}
+
+// narrow carries so many bytes a second until the context ends.
+func (l *sharedLine) narrow(ctx context.Context, rate int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.thin, l.dials = true, 0
+	go func() {
+		for ctx.Err() == nil {
+			l.mu.Lock()
+			conns := slices.Clone(l.conns)
+			l.mu.Unlock()
+			for _, c := range conns {
+				time.Sleep(time.Duration(c.sendPacket()) * time.Second / time.Duration(rate))
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}()
+}
+
+func (l *sharedLine) dialsSinceNarrowing() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.dials
+}
+
+// lineConn holds what a socket would.
+type lineConn struct {
+	net.Conn
+	line   *sharedLine
+	unsent []byte
+	sent   uint64
+	closed bool
+}
+
+func (c *lineConn) Write(p []byte) (int, error) {
+	c.line.mu.Lock()
+	if !c.line.thin {
+		c.sent += uint64(len(p))
+		c.line.mu.Unlock()
+		return c.Conn.Write(p)
+	}
+	defer c.line.mu.Unlock()
+	for len(c.unsent) >= transport.UsualUnsentBytes && !c.closed {
+		c.line.changed.Wait()
+	}
+	if c.closed {
+		return 0, net.ErrClosed
+	}
+	c.unsent = append(c.unsent, p...)
+	return len(p), nil
+}
+
+func (c *lineConn) sendPacket() (bytes int) {
+	c.line.mu.Lock()
+	packet := c.unsent[:min(len(c.unsent), packetBytes)]
+	c.unsent, c.sent = c.unsent[len(packet):], c.sent+uint64(len(packet))
+	c.line.changed.Broadcast()
+	c.line.mu.Unlock()
+	if len(packet) > 0 {
+		_, _ = c.Conn.Write(packet) // The reader meets the same failure.
+	}
+	return len(packet)
+}
+
+func (c *lineConn) Outflow() transport.Outflow {
+	c.line.mu.Lock()
+	defer c.line.mu.Unlock()
+	return transport.Outflow{Acknowledged: c.sent, Unsent: uint64(len(c.unsent))}
+}
+
+func (c *lineConn) Close() error {
+	c.line.mu.Lock()
+	c.closed, c.unsent = true, nil
+	c.line.changed.Broadcast()
+	c.line.mu.Unlock()
+	return c.Conn.Close()
+}
+
+func TestCommitsGoOnOverALineThatNarrows(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const cores, rate, commands, commandBytes = 5, 250_000, 100, 8 << 10
+		line := &sharedLine{Network: virtual.Network(t)}
+		line.changed = sync.NewCond(&line.mu)
+		c := newClusterOn(t, cores, func(int) transport.Network { return line })
+		client := c.dial()
+		c.submit(client, 10, 10)
+		line.narrow(t.Context(), rate)
+
+		// Every other core needs a copy. Statuses and second copies may take twice as much again.
+		copies := time.Duration(commands*commandBytes*(cores-1)) * time.Second / rate
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*copies)
+		defer cancel()
+		failures := make(chan error)
+		for range commands {
+			go func() {
+				data := make([]byte, commandBytes)
+				_, _ = rand.Read(data)
+				_, err := client.Submit(ctx, data)
+				failures <- err
+			}()
+			time.Sleep(2 * time.Millisecond)
+		}
+		failed := 0
+		for range commands {
+			if <-failures != nil {
+				failed++
+			}
+		}
+		t.Logf("it took %v, where one copy for each core takes %v, and %d dials", time.Since(began), copies, line.dialsSinceNarrowing())
+		if failed > 0 {
+			t.Errorf("%d of %d commands were not committed", failed, commands)
+		}
+	})
+}
