@@ -14,7 +14,9 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/consensus/metadata"
+	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/quorum"
+	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -155,33 +157,32 @@ func survivorsOf(r Report) survivors {
 
 // headcount is the list of cores as it would be after a declaration.
 type headcount struct {
-	// Of the members, present answer, and whole of those have whole logs. A learner is none.
-	members, present, whole, witnessesPresent int
+	list    metadata.Cores
+	present paxos.Set
+	// Of the members, whole answer with whole logs. A learner is none.
+	members, whole int
 	// witnesses are all of those, and silent the cores that neither answer nor are given up.
 	witnesses, silent []string
 }
 
 func (s survivors) count(givenUp []string) (h headcount) {
-	for _, core := range s.list.GetCores() {
+	cores := s.list.GetCores()
+	for i, core := range cores[:min(len(cores), record.MaxCores)] {
 		name, role := core.GetName(), metadata.Role(core.GetRole())
+		h.list.Seats[i].Role = role
 		n, runs := s.running[name]
-		if !runs && !s.lost[name] && !slices.Contains(givenUp, name) {
+		if runs {
+			h.present |= paxos.Only(record.Core(i))
+		} else if !s.lost[name] && !slices.Contains(givenUp, name) {
 			h.silent = append(h.silent, name)
+		}
+		if role == metadata.Voter {
+			h.witnesses = append(h.witnesses, name)
 		}
 		if role == metadata.Learner {
 			continue
 		}
 		h.members++
-		if role == metadata.Voter {
-			h.witnesses = append(h.witnesses, name)
-		}
-		if !runs {
-			continue
-		}
-		h.present++
-		if role == metadata.Voter {
-			h.witnessesPresent++
-		}
 		if n.Detail.GetAgreement().GetWhole() {
 			h.whole++
 		}
@@ -196,7 +197,7 @@ func (h headcount) checkCommitsResume() error {
 		return fmt.Errorf("only %d cores that answer and may vote have whole logs, and %d must; start more, or restore a backup", h.whole, majority)
 	case len(h.silent) > 0:
 		return fmt.Errorf("the cores would still wait for %s; start each, or name it too", strings.Join(h.silent, ", "))
-	case !quorum.Decides(h.members, h.present, h.witnessesPresent):
+	case !paxos.Quorum(&h.list, h.present):
 		return fmt.Errorf("every commit needs one of the witnesses %s, and none answers; start one, or a spare for one with 'tidewater cores replace'",
 			strings.Join(h.witnesses, ", "))
 	default:

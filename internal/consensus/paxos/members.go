@@ -90,7 +90,7 @@ func (r roles) majority() int { return quorum.Majority(r.members().Len()) }
 
 // quorum reports whether some cores include one.
 func (r roles) quorum(cores Set) bool {
-	return quorum.Decides(r.members().Len(), (cores & r.members()).Len(), (cores & r.witnesses).Len())
+	return (cores&r.members()).Len() >= r.majority() && cores&r.witnesses != 0
 }
 
 // membership is what a core knows of the list of cores.

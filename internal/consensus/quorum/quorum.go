@@ -3,8 +3,3 @@ package quorum
 
 // Majority is the least number of some members of which any two such sets share one.
 func Majority(members int) int { return members/2 + 1 }
-
-// Decides reports whether some of the members are a quorum: a majority with a witness among them.
-func Decides(members, present, witnessesPresent int) bool {
-	return present >= Majority(members) && witnessesPresent > 0
-}
