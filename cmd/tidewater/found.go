@@ -67,7 +67,7 @@ func (c *foundCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the roster may lack receivers that joined after the backup, so run this again: %w", err)
 	}
 	if len(added) > 0 {
-		fmt.Printf("expected  %s, which the restored roster lacked; retire any that are not in service\n",
+		fmt.Printf("expected  %s, which the restored roster did not; retire any that are not in service\n",
 			strings.Join(added, ", "))
 	}
 	return nil

@@ -99,6 +99,7 @@ func (v *View) ChangeRoster(ctx context.Context, r *connect.Request[v1.ChangeRos
 	if err := v.config.Decide(ctx, metadata.Barrier{}); err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
+	v.keepRetirements(r.Msg)
 	names, err := v.changes(r.Msg)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%w; nothing was changed", err))

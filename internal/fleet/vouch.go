@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/consensus/metadata"
 )
 
@@ -34,6 +35,15 @@ func (v *View) vouchIssued(ctx context.Context) error {
 		return err
 	}
 	return v.config.Decide(ctx, metadata.Vouch{Issued: true})
+}
+
+// keepRetirements takes the retired receivers out of the authority's list, once the roster is known to be whole. Until then a retirement
+// may be the backup's, and undone since.
+func (v *View) keepRetirements(r *v1.ChangeRosterRequest) {
+	state, _ := v.config.Metadata()
+	if r.GetIssued() && state.RosterVouched >= v.countRestores() {
+		r.Expect = slices.DeleteFunc(r.Expect, func(name string) bool { return state.Roster[keyOf(name, "")].Generation != 0 })
+	}
 }
 
 func (v *View) isCore(name string) bool {

@@ -55,10 +55,11 @@ func TestAwaitMissesTheDepotsThatARestoreHasMadeTheRosterForget(t *testing.T) {
 		c.must(err)
 		client := c.dial()
 		c.submit(client, 1, 10)
-		c.wantAwait(client, arrival(2, ""), "[{joiner silent 0} {known silent 0} {relay silent 0}]")
+		c.wantAwait(client, arrival(2, ""), "[{closed silent 0} {joiner silent 0} {known silent 0} {relay silent 0}]")
 		c.wantAwait(client, tidewater.Arrival{Index: 1, Name: "despatch", Declared: true}, tidewater.ErrNotExpected.Error())
 
 		c.retire("joiner")
+		c.retire("closed") // It may have reopened after the backup.
 		known, relay = c.startDepotWith("known", withDisk, c.net), c.startDepot("relay", "")
 		c.wantAwait(client, arrival(2, ""), "[{known unattended 0} {relay unknown 0}]")
 		c.expect("relay")
