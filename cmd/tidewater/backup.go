@@ -111,11 +111,14 @@ func (c *backupCommand) learnEnd(ctx context.Context) (restore.Backup, error) {
 }
 
 // servingCore returns the name of a core that serves, if any answers.
-// It fails if one refuses the credentials, as it does those of a core that was removed or replaced.
+// It fails if the credentials cannot be read, or if one refuses them, as it does those of a core that was removed or replaced.
 func (c *backupCommand) servingCore(ctx context.Context) (cluster, serving string, _ error) {
+	if c.Credentials == "" || len(c.Cores) == 0 {
+		return "", "", nil
+	}
 	credentials, err := identity.Load(c.Credentials)
 	if err != nil {
-		return "", "", nil //nolint:nilerr // credentials are optional
+		return "", "", err
 	}
 	var targets []admin.Target
 	for _, address := range c.Cores {

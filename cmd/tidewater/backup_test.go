@@ -25,6 +25,7 @@ func TestBackupThatLacksAcknowledgedCommandsFails(t *testing.T) {
 	succeeds(t, "", "submit", "--dir", d.dir, "second")
 	configured := []string{"--credentials", devcluster.CredentialsFile(d.dir, d.nodes[0].Name), "--cores", strings.Join(d.nodes.Addresses(identity.Core), ",")}
 	fails(t, "is stopped while", "", backup(0, configured...)...)
+	fails(t, "cannot be asked", "", backup(0, "--credentials", filepath.Join(d.dir, "missing.pem"), configured[2], configured[3])...)
 
 	kill(d.nodes[1].PID)
 	fails(t, "has not proved", "", backup(2)...)
