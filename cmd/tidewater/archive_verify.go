@@ -26,13 +26,13 @@ type storedFlags struct {
 	Credentials string `help:"Any credentials of the cluster, whose cores must then have signed the archive." type:"path" placeholder:"FILE"`
 }
 
-// AfterApply is called by the parser. What a core's environment or file sets is not meant for an archive.
+// AfterApply is called by the parser.
 func (f *storedFlags) AfterApply(line *kong.Context) error {
 	dataDir, archived := sourceOf(line, "data-dir"), sourceOf(line, "archive")
 	if dataDir < archived {
 		f.DataDir = ""
 	}
-	if sourceOf(line, "credentials") < fromCommandLine {
+	if !meantForArchive(line, "credentials") {
 		f.Credentials = ""
 	}
 	if (f.DataDir == "") == (f.Archive == "") {
@@ -45,6 +45,13 @@ func (f *storedFlags) AfterApply(line *kong.Context) error {
 		return errors.New("--credentials is only for an archive")
 	}
 	return nil
+}
+
+// meantForArchive reports a flag of the command line, or of the file that names the archive.
+// What a core's environment or file sets is not meant for one.
+func meantForArchive(line *kong.Context, flag string) bool {
+	from := sourceOf(line, flag)
+	return from == fromCommandLine || from == fromFile && sourceOf(line, "archive") == fromFile
 }
 
 // open returns the archive's store, and the credentials or nil.

@@ -144,3 +144,17 @@ func TestAListInTheConfigurationRepeatsItsFlag(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatNamesAnArchiveAlsoNamesItsCluster(t *testing.T) {
+	for _, c := range []struct {
+		file, flags string
+		meant       bool
+	}{{"archive: /a\n", "", true}, {"data-dir: /d\n", "--archive /a", false}, {"data-dir: /d\n", "", false}} {
+		file := filepath.Join(t.TempDir(), "tidewater.yaml")
+		equal(t, "the error of writing", os.WriteFile(file, []byte(c.file+"credentials: /c.pem\ncores: [a:1]\n"), 0o600), nil)
+		var line commandLine
+		parsed := must(newParser(t.Context(), &line).Parse(append(strings.Fields("verify "+c.flags), "--config", file)))(t)
+		equal(t, "credentials, with "+c.file, line.Verify.Credentials != "", c.meant)
+		equal(t, "cores, with "+c.file, meantForArchive(parsed, "cores"), c.meant)
+	}
+}

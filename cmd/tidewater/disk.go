@@ -154,7 +154,7 @@ type verifyCommand struct {
 }
 
 func (c *verifyCommand) Run(ctx context.Context, line *kong.Context) error {
-	if sourceOf(line, "cores") >= fromCommandLine {
+	if meantForArchive(line, "cores") {
 		if err := c.verifyReach(ctx); err != nil {
 			return err
 		}
