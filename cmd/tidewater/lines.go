@@ -12,6 +12,7 @@ import (
 	"iter"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -29,7 +30,8 @@ import (
 var (
 	errWideText   = errors.New("every other byte is NUL, as in UTF-16 without a byte order mark or in UTF-32; save the input as UTF-8")
 	errBadUTF16   = errors.New("the input is UTF-16, and is damaged or cut short here")
-	errBareCR     = errors.New("the input's lines end in CR alone; save it with LF or CRLF")
+	errMixedText  = errors.New("the input begins in UTF-16, and goes on here in another encoding; save it as UTF-8")
+	errBareCR     = errors.New("the input's lines end in CR alone; save it with LF or CRLF, or use --json if the CR is part of a command")
 	errLeaseAgain = errors.New("it is a lease request that was committed before, and could give a released lease back to its holder; " +
 		"leave out the lines whose key starts with " + stream.LeasePrefix)
 	errLongInput = fmt.Errorf("%w: %w, and this one is larger", tidewater.ErrRefused, tidewater.ErrTooLarge)
@@ -94,23 +96,18 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 		}
 		scanner := bufio.NewScanner(text)
 		scanner.Buffer(make([]byte, 256<<10), maxBytes+len("\r\n"))
-		var sawLF bool
-		scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
-			if advance, line, err = bufio.ScanLines(data, false); advance > 0 {
-				sawLF = true
-			} else if atEOF && len(data) > 0 && scanner.Err() == nil {
-				return len(data), data, nil
-			}
-			return advance, line, err
-		})
-		for scanner.Scan() {
+		ends := lineEnds{failed: scanner.Err}
+		scanner.Split(ends.split)
+		for first := true; scanner.Scan(); first = false {
 			line := scanner.Bytes()
 			switch {
 			case isWide(line):
 				err = errWideText
 			case decoded && bytes.ContainsRune(line, utf8.RuneError):
 				err = errBadUTF16
-			case !sawLF && bytes.IndexByte(line, '\r') >= 0 && utf8.Valid(line):
+			case decoded && bytes.ContainsRune(line, narrowCRLF):
+				err = errMixedText
+			case first && bytes.IndexByte(line, '\r') >= 0 && isText(line):
 				err = errBareCR
 			}
 			if !yield(line, err) || err != nil {
@@ -123,6 +120,48 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 			yield(nil, err)
 		}
 	}
+}
+
+// narrowCRLF is what a line end of one byte a character turns into in UTF-16. Unicode has no such character.
+const narrowCRLF = '\u0a0d'
+
+// lineEnds splits an input, and drops what tools put around a line of text: the mark of a file that was
+// appended, more CRs in a file of CRLF, and the Ctrl-Z at the end of files that Windows has joined.
+type lineEnds struct {
+	failed func() error
+	// crlf says that the last line with an end had CRLF.
+	crlf bool
+}
+
+func (e *lineEnds) split(data []byte, atEOF bool) (advance int, line []byte, _ error) {
+	line, _, ended := bytes.Cut(data, []byte("\n"))
+	switch {
+	case ended:
+		advance = len(line) + 1
+		line, e.crlf = bytes.CutSuffix(line, []byte("\r"))
+	case !atEOF || len(data) == 0 || e.failed() != nil:
+		return 0, nil, nil
+	case e.crlf && string(data) == "\x1a":
+		return len(data), nil, nil
+	default:
+		advance = len(data)
+	}
+	bare := bytes.TrimPrefix(line, []byte("\ufeff"))
+	if e.crlf {
+		bare = bytes.TrimRight(bare, "\r")
+	}
+	if len(bare) < len(line) && isText(bare) {
+		line = bare
+	}
+	if line == nil { // which the scanner would take for no line
+		line = data[:0]
+	}
+	return advance, line, nil
+}
+
+// isText reports a line without control bytes, in any encoding that has ASCII in it.
+func isText(line []byte) bool {
+	return !slices.ContainsFunc(line, func(b byte) bool { return b < ' ' && b != '\t' && b != '\r' })
 }
 
 // withoutBlankEnd leaves out the blank lines that follow the last command, as editors leave them.

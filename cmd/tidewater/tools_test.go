@@ -31,6 +31,10 @@ func TestJavaReadsTheCredentials(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	needs(t, "javac")
 	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
+	ascii := exec.CommandContext(testContext(t), "java", "../../examples/java/Submit.java",
+		devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[0].API, "close dépôt 7")
+	ascii.Env = append(ascii.Environ(), "LC_ALL=C")
+	contains(t, "the refusal", finish(t, ascii, "").stderr, "could not decode")
 	o := finish(t, exec.CommandContext(testContext(t), "java", "../../examples/java/Submit.java",
 		devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[0].API, "from Java"), "")
 	if o.status != 0 {

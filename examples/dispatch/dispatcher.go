@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tidewater.example/tidewater"
 )
@@ -20,7 +22,10 @@ func dispatch(ctx context.Context, cores []string, file string) error {
 	if err != nil {
 		return err
 	}
-	unmarked := strings.TrimPrefix(string(text), "\ufeff")
+	if !utf8.Valid(text) || slices.Contains(text, 0) {
+		return fmt.Errorf("%s is not UTF-8; save it so", file)
+	}
+	unmarked := strings.ReplaceAll(string(text), "\ufeff", "")
 	lines := strings.FieldsFunc(unmarked, func(r rune) bool { return r == '\n' || r == '\r' })
 	if len(lines) == 0 {
 		return fmt.Errorf("%s has no orders", file)

@@ -60,6 +60,7 @@ public class Submit {
 
   public static void main(String[] args) throws Exception {
     if (args.length != 3) throw new IllegalArgumentException("usage: java Submit.java CREDENTIALS https://CORE:PORT COMMAND");
+    if (args[2].indexOf('\uFFFD') >= 0) throw new IllegalArgumentException("Java could not decode the command; set LC_ALL=C.UTF-8");
     var client = HttpClient.newBuilder().sslContext(readCredentials(Path.of(args[0]))).build();
     var data = Base64.getEncoder().encodeToString(args[2].getBytes(StandardCharsets.UTF_8));
     var request = HttpRequest.newBuilder(URI.create(args[1] + "/tidewater.v1.SubmitService/Submit"))
