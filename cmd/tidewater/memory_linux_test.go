@@ -66,7 +66,7 @@ func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 			if peak := must(must(procfs.NewProc(receiver.PID))(t).NewStatus())(t).VmHWM; peak > receiverBytes {
 				excess = fmt.Errorf("the receiver took %d MiB", peak>>20)
 			}
-			knownbug.Sometimes(t, "A crowd of readers can take a receiver past 200 MiB", excess)
+			knownbug.Sometimes(t, "A crowd of readers can take a receiver past 200 MiB", "the receiver took <=512 MiB", excess)
 		})
 	}
 }

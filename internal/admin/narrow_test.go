@@ -44,5 +44,6 @@ func TestARenewalBringsBackNoRightThatTheLastReleaseHasTakenAway(t *testing.T) {
 	if f.Issue(identity.Request{Role: identity.Client}, []string{"app"}, true) == nil && holderIn(t, f, "app").Self().Allowed.Check("west/") == nil {
 		failure = errors.New("the new file may submit under any key")
 	}
-	knownbug.Always(t, "`issue --renew` can bring back rights that v0.4.0 has taken away", failure)
+	knownbug.Always(t, "`issue --renew` can bring back rights that v0.4.0 has taken away",
+		"the new file may submit under any key", failure)
 }

@@ -195,5 +195,6 @@ func TestKeepingAnUnusedSpareOfTheLastReleaseRevokesNoRunningMachine(t *testing.
 	} else if !strings.Contains(err.Error(), "unused spare") {
 		t.Fatal(err)
 	}
-	knownbug.Always(t, "After a `cores replace` by v0.4.0, any `revoke` stops the former machine", failure)
+	knownbug.Always(t, "After a `cores replace` by v0.4.0, any `revoke` stops the former machine",
+		"untrusted certificate: that of core a is revoked; *", failure)
 }

@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -301,10 +302,10 @@ func TestAClientThatReachesOneCoreFindsItInTime(t *testing.T) {
 			t.Errorf("seed %d: it never finds the core", seed)
 		}
 		if d.worst > stream.DeliveryDeadline {
-			failure = fmt.Errorf("seed %d: a wait of %v", seed, d.worst)
+			failure = errors.Join(failure, fmt.Errorf("seed %d: a wait of %v", seed, d.worst))
 		}
 	}
-	knownbug.Always(t, "A quiet client is slow to get past silent cores", failure)
+	knownbug.Always(t, "A quiet client is slow to get past silent cores", "seed *: a wait of <=12s", failure)
 }
 
 func TestANewClientGetsPastThreeHungCores(t *testing.T) {

@@ -241,7 +241,7 @@ func TestDisksFromBeforeARestoreNeverReachItsClientIDsInFormat6(t *testing.T) {
 	if id := later + ofLastRelease.ClientLeadIn(stream.Format6); id > restored.Opener.LastClient {
 		failure = fmt.Errorf("within a year the ids pass %d", restored.Opener.LastClient)
 	}
-	knownbug.Always(t, "Client ids can come again after a restore in format 6", failure)
+	knownbug.Always(t, "Client ids can come again after a restore in format 6", "within a year the ids pass *", failure)
 }
 
 func TestAnOfferIsReadAsItWasWritten(t *testing.T) {

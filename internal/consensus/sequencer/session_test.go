@@ -183,7 +183,7 @@ func expectFirstIndex(t *testing.T, answer sequencer.Outcome) {
 	} else if answer.Verdict != sequencer.Committed || answer.Index != 1 {
 		t.Errorf("got %+v", answer)
 	}
-	knownbug.Always(t, "A retry of an old command may not learn its index", failure)
+	knownbug.Always(t, "A retry of an old command may not learn its index", "the command is expired", failure)
 }
 
 func TestARepeatOfATrimmedCommandGetsItsIndex(t *testing.T) {

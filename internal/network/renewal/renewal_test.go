@@ -516,7 +516,7 @@ func TestARenewalExtendsNoCopyOfAFile(t *testing.T) {
 			failure = errors.New("a copy whose certificate has ended is let in")
 		}
 	})
-	knownbug.Always(t, "`renew` also extends a stolen copy of a file", failure)
+	knownbug.Always(t, "`renew` also extends a stolen copy of a file", "a copy whose certificate has ended is let in", failure)
 }
 
 func TestRenewalsOutlastAQuickRefillOfEveryCore(t *testing.T) {

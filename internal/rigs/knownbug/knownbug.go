@@ -3,6 +3,10 @@
 // Such a test runs whole, at its full limits. It hands over the one failure that
 // the bug causes as an error, and reports any other as usual. docs/known-issues.md
 // must have a section under the bug's title which names the test.
+//
+// A mark excuses only its symptom, which is the error's whole text. In it, * stands for any text within a line,
+// and <= with a number or a duration is a ceiling: "seed *: a wait of <=11s". Every measure of how bad
+// the bug is needs one. If the error has several lines, each must fit one of the symptom's.
 package knownbug
 
 import (
@@ -15,39 +19,34 @@ import (
 	"testing"
 )
 
-const details, guarantees = "docs/known-issues.md", "docs/guarantees.md"
+const details = "docs/known-issues.md"
 
 // Always expects a failure that every run shows. If there is none, the test fails
 // until the mark and the bug's entry are removed.
-func Always(t testing.TB, title string, failure error) {
+func Always(t testing.TB, title, symptom string, failure error) {
 	t.Helper()
 	if failure == nil {
 		t.Errorf("the known issue %q no longer shows: remove this mark, and its entry in %s", title, details)
 	}
-	Sometimes(t, title, failure)
+	Sometimes(t, title, symptom, failure)
 }
 
-// Sometimes allows a failure that depends on a race, or on the machine.
-func Sometimes(t testing.TB, title string, failure error) {
+// Sometimes allows a failure that depends on a race, on a draw, or on the machine.
+func Sometimes(t testing.TB, title, symptom string, failure error) {
 	t.Helper()
 	test, _, _ := strings.Cut(t.Name(), "/")
 	if !strings.Contains(section(page(t, details), "### "+title), "`"+test+"`") {
 		t.Errorf("%s has no section %q that names %s", details, title, test)
 	}
-	if failure != nil {
+	expected, err := parseSymptom(symptom)
+	switch {
+	case err != nil:
+		t.Errorf("the mark of %q: %v", title, err)
+	case failure == nil:
+	case expected.covers(failure.Error()):
 		t.Logf("expected failure, %q: %v", title, failure)
-	}
-}
-
-// Limit expects an outcome that no design could avoid. The limits in docs/guarantees.md must name the test.
-func Limit(t testing.TB, outcome error) {
-	t.Helper()
-	test, _, _ := strings.Cut(t.Name(), "/")
-	if !strings.Contains(section(page(t, guarantees), "## Limits"), "`"+test+"`") {
-		t.Errorf("the limits in %s do not name %s", guarantees, test)
-	}
-	if outcome == nil {
-		t.Errorf("the limit no longer shows: remove this mark, and its entry in %s", guarantees)
+	default:
+		t.Errorf("this is not the known issue %q, or is worse than is known:\n got %v\nwant %s", title, failure, symptom)
 	}
 }
 

@@ -36,9 +36,10 @@ func TestCoresThatReturnBehindAThinLinkCatchUp(t *testing.T) {
 		t.Fatal(err, story.String())
 	}
 	var behind error
-	for _, v := range merged(t, cfg, cfg.Out).Violations {
-		if v.Promise == 3 || v.Promise == 0 && strings.Contains(v.Evidence, "is at index") {
-			behind = errors.Join(behind, errors.New(v.Evidence))
+	result := merged(t, cfg, cfg.Out)
+	for _, v := range result.Violations {
+		if v.Rule == "an owed command is delivered within 2 s" {
+			behind = fmt.Errorf("a delivery took %.0f ms", result.DeliveryMs.Max)
 		} else {
 			t.Errorf("%+v", v)
 		}
@@ -48,5 +49,7 @@ func TestCoresThatReturnBehindAThinLinkCatchUp(t *testing.T) {
 			behind = errors.Join(behind, fmt.Errorf("at the load's end a node is %v commands behind", lag))
 		}
 	}
-	knownbug.Always(t, "Cores that return behind a thin link stay behind", behind)
+	// The link would carry a whole copy for each of the region's eight nodes in 75 s.
+	knownbug.Always(t, "Cores that return behind a thin link stay behind",
+		"a delivery took <=75000 ms\nat the load's end a node is * commands behind", behind)
 }

@@ -69,6 +69,7 @@ func TestANewWritersReportHidesNoStoppedOldWriterFromTheCheck(t *testing.T) {
 			}
 			return nil
 		})
-		knownbug.Limit(t, failure)
+		knownbug.Always(t, "`finalize --check` can miss an old writer that is stopped",
+			"the check passes, although an old writer takes turns with the new one", failure)
 	})
 }

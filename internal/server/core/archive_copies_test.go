@@ -79,7 +79,10 @@ func TestTwoOperatorsShareAnArchiveOnceEachHasRegisteredIt(t *testing.T) {
 	})
 }
 
-const cloneIssue = "A clone of an archive that is written before its original takes that one's place"
+const (
+	cloneIssue     = "A clone of an archive that is written before its original takes that one's place"
+	wronglyExpired = "the retention has deleted what a registered archive lacks"
+)
 
 func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 	var failure error
@@ -88,7 +91,7 @@ func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("archiver", "", c.cloneBehindRetention("")) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Always(t, cloneIssue, wronglyExpired, failure)
 }
 
 func TestACloneBetweenTwoMachinesOfOneArchiveReleasesNoCommands(t *testing.T) {
@@ -102,7 +105,7 @@ func TestACloneBetweenTwoMachinesOfOneArchiveReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("other", "", clone{copyOf(original), original, "another machine"}) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Always(t, cloneIssue, wronglyExpired, failure)
 }
 
 func TestARefusedFirstWriterLetsNoHalfCopyPassForANewArchive(t *testing.T) {

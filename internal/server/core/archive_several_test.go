@@ -148,7 +148,7 @@ func TestARetentionGoesOnThoughTwoWritersRunApartAndReadOnlyTheirOwnStores(t *te
 		c.archiveAmong(stores, "b", "a")
 		c.awaitOldest(0, 6)
 	})
-	knownbug.Always(t, singleRunsIssue, failure)
+	knownbug.Always(t, singleRunsIssue, "the cores keep what both archives have", failure)
 }
 
 func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
@@ -169,7 +169,7 @@ func TestASingleRunDoesNotWaitForAnotherArchivesHungStore(t *testing.T) {
 		time.Sleep(time.Until(wakesAt))
 		c.must(c.wrongExpiry())
 	})
-	knownbug.Always(t, singleRunsIssue, failure)
+	knownbug.Always(t, singleRunsIssue, "the writer has waited <=31s for the other store", failure)
 }
 
 func TestOneOfSeveralArchivesMovesAndFinalizeWaitsForTheOthersRelease(t *testing.T) {

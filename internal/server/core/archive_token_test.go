@@ -122,7 +122,7 @@ func TestACloneThatWasOutdatedBeforeARestoreReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Always(t, cloneIssue, wronglyExpired, failure)
 }
 
 func TestACloneThatLacksWhatTheBackupReportsReleasesNoCommands(t *testing.T) {
@@ -196,7 +196,7 @@ func TestACloneThatIsMountedUnderAFollowerReleasesNoCommandsBeforeFinalize(t *te
 	virtual.Test(t, func(t *testing.T) {
 		failure = newCoreIn(t, stream.Format6).mountCloneUnderFollower(new(archivetest.Store))
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Always(t, cloneIssue, wronglyExpired, failure)
 }
 
 func TestACloneOfAnIdleFollowersArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {

@@ -31,7 +31,8 @@ func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfTheSameKeys(t *testing.T) {
 		first.stop()
 		c.startDispatcher(depot.Keys("east/"))
 		c.submit(client, 1, 10)
-		knownbug.Always(t, "`await` can take two workers without ids for one", c.wrongYes(client, 1))
+		knownbug.Always(t, "`await` can take two workers without ids for one",
+			"index 1 is said to be applied at all 1 depots", c.wrongYes(client, 1))
 	})
 }
 
@@ -45,6 +46,7 @@ func TestAwaitMissesAWorkerThatDiesInItsFirstPageUnderAnothersInstance(t *testin
 		c.readAs(7, depot, 1)
 		c.startWorker(depot, manner{instance: 7})
 		time.Sleep(enrolment)
-		knownbug.Always(t, "`await` can take two workers without ids for one", c.wrongYes(client, 1))
+		knownbug.Always(t, "`await` can take two workers without ids for one",
+			"index 1 is said to be applied at all 1 depots", c.wrongYes(client, 1))
 	})
 }

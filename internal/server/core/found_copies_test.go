@@ -103,5 +103,5 @@ func TestRunsOfFoundFromTwoFoldersDoNotFailBesideHealthyCores(t *testing.T) {
 		_, failure = second.Found(c.ctx, admin.FolderFor(c.authority.Authority, dir), c.addresses, 5*time.Second, refuse)
 		c.submit(c.dial(), 1, 1)
 	})
-	knownbug.Always(t, "Runs of `found` from two copies of the authority's folder can get in each other's way", failure)
+	knownbug.Always(t, "Runs of `found` from two copies of the authority's folder can get in each other's way", "the cores do not serve the new history yet, and it is safe to run this again:\n  core-1: it serves", failure)
 }

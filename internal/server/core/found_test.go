@@ -265,7 +265,7 @@ func TestCoresThatNeverHearOfARestoreDoNotGoOn(t *testing.T) {
 		if !g.startBothAdded() {
 			failure = errors.New("a core of the undone history is ready")
 		}
-		knownbug.Limit(t, failure)
+		knownbug.Always(t, "Cores that never hear of a restore go on with the old history", "a core of the undone history is ready", failure)
 	})
 }
 

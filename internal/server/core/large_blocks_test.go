@@ -104,7 +104,8 @@ func TestALateCoreLeavesAParentWhoseLineNarrows(t *testing.T) {
 					late = fmt.Errorf("it was level after %v, where the other line takes 0.5 s", took)
 				}
 				c.check(2, 1)
-				knownbug.Sometimes(t, "A late core finishes a large block over a line that has narrowed", late)
+				knownbug.Sometimes(t, "A late core finishes a large block over a line that has narrowed",
+					"it was level after <=6s, where the other line takes 0.5 s", late)
 			})
 		})
 	}

@@ -97,6 +97,7 @@ func TestNoIndexIsCalledTrimmedWhileACoreKeepsIt(t *testing.T) {
 				c.must(err)
 			}
 		}
-		knownbug.Limit(t, errors.Join(failures...))
+		knownbug.Always(t, "No reader gets a leftover from before v0.4.0",
+			"index 1 was trimmed: the oldest index left is *", errors.Join(failures...))
 	})
 }

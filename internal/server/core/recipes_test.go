@@ -133,7 +133,8 @@ func TestAReaderWithEveryCommandHasTheEpochOfAReadIndexAfterABlackout(t *testing
 		if goal.Epoch != at.Epoch {
 			err = fmt.Errorf("the reader is at %+v, and the read index is %+v", at, goal)
 		}
-		knownbug.Limit(t, err)
+		knownbug.Always(t, "After a blackout, a current read that compares only epochs waits for a command",
+			"the reader is at *, and the read index is *", err)
 	})
 }
 

@@ -31,7 +31,8 @@ func TestCompressedSizesTellNothingOfAnotherClientsCommand(t *testing.T) {
 	if right, wrong := size(secret), size(command()); right+16 < wrong {
 		failure = fmt.Errorf("a block has %d bytes with the right guess, and %d with a wrong one", right, wrong)
 	}
-	knownbug.Always(t, "Compression lets a client test guesses at others' commands", failure)
+	knownbug.Always(t, "Compression lets a client test guesses at others' commands",
+		"a block has * bytes with the right guess, and * with a wrong one", failure)
 }
 
 func TestACommandIsSecretOnDiskAndFromClientsOfOtherKeys(t *testing.T) {
@@ -46,7 +47,7 @@ func TestACommandIsSecretOnDiskAndFromClientsOfOtherKeys(t *testing.T) {
 				onDisk = errors.New("it stands in " + name)
 			}
 		}
-		knownbug.Always(t, title, onDisk)
+		knownbug.Always(t, title, "it stands in *", onDisk)
 		file := filepath.Join(t.TempDir(), "east.pem")
 		pem, err := c.authority.Issue(identity.Request{Role: identity.Client, Name: "east", Allow: []string{"east/"}})
 		c.must(errors.Join(err, os.WriteFile(file, pem, 0o600)))
@@ -56,6 +57,6 @@ func TestACommandIsSecretOnDiskAndFromClientsOfOtherKeys(t *testing.T) {
 		if got, _ := c.first(east.Reader, tidewater.From(1)); bytes.Equal(got.Data, secret) {
 			read = errors.New("a client of other keys has read it")
 		}
-		knownbug.Always(t, title, read)
+		knownbug.Always(t, title, "a client of other keys has read it", read)
 	})
 }

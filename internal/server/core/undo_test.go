@@ -135,7 +135,8 @@ func TestNoCommandThatComesBackUnderANewEpochIsCalledUndone(t *testing.T) {
 				t.Errorf("%s, without a proof: %v", name, err)
 			}
 		}
-		knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks", needless)
+		knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks",
+			"*commands from index 2 on may differ; it cannot tell which of them come back*", needless)
 	})
 }
 

@@ -192,7 +192,8 @@ func TestADepotReachesTheCoresPastAFirewallThatTakesItsCalls(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), stream.DeliveryDeadline)
 		defer cancel()
 		_, err := depot.ReadIndex(ctx)
-		knownbug.Always(t, "A firewall that takes a depot's calls to the cores keeps it from using hubs for them", err)
+		knownbug.Always(t, "A firewall that takes a depot's calls to the cores keeps it from using hubs for them",
+			"no read index (no majority of the cores has answered): context deadline exceeded", err)
 	})
 }
 

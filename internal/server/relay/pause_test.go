@@ -90,7 +90,8 @@ func TestAReceiverGetsABlockAgainThatItsOnlyCoreCannotWrite(t *testing.T) {
 		ctx, cancel := context.WithTimeout(f.ctx, 5*stream.DeliveryDeadline)
 		defer cancel()
 		for _, err := range r.Subscribe(ctx, tidewater.From(2)) {
-			knownbug.Always(t, "A receiver that reaches only a core with a hung disk cannot fetch recent commands again", err)
+			knownbug.Always(t, "A receiver that reaches only a core with a hung disk cannot fetch recent commands again",
+				"context deadline exceeded", err)
 			break
 		}
 	})

@@ -70,7 +70,8 @@ func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpochBesideARetention(t *testi
 	if b.verify().Err() == nil {
 		failure = errors.New("verify passes it")
 	}
-	knownbug.Always(t, "`verify` passes a copy that has only the object `witnessed` of its first epochs", failure)
+	knownbug.Always(t, "`verify` passes a copy that has only the object `witnessed` of its first epochs",
+		"verify passes it", failure)
 }
 
 func TestVerifyMissesNoEpochThatTheRetentionHasRemoved(t *testing.T) {

@@ -28,5 +28,6 @@ func TestASpareUndoesNoRemovalThatWasInterrupted(t *testing.T) {
 			failure = errors.New("it passes once the reader has the spare's revocation")
 		}
 	})
-	knownbug.Always(t, "After an interrupted `cores remove`, `cores replace` lets that core's key forge an archive", failure)
+	knownbug.Always(t, "After an interrupted `cores remove`, `cores replace` lets that core's key forge an archive",
+		"it passes once the reader has the spare's revocation", failure)
 }

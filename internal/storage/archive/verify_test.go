@@ -250,5 +250,6 @@ func TestAnArchiveThatARevokedCoreHasDatedBackIsRefused(t *testing.T) {
 			failure = errors.New("it passes for the cluster's")
 		}
 	})
-	knownbug.Always(t, "A revoked core's key can forge what an archive has from before the revocation", failure)
+	knownbug.Always(t, "A revoked core's key can forge what an archive has from before the revocation",
+		"it passes for the cluster's", failure)
 }

@@ -106,7 +106,7 @@ func TestFourCoresOfSevenCommitAfterAllWitnessesDieAtOnce(t *testing.T) {
 	if !commitsAfterReturn(t, westOne, -2*time.Second, witnesses) {
 		failure = errors.New("four cores of seven run, and commit nothing")
 	}
-	knownbug.Always(t, "Commits stop if all witnesses die at once", failure)
+	knownbug.Always(t, "Commits stop if all witnesses die at once", "four cores of seven run, and commit nothing", failure)
 }
 
 func TestTheLargestRegionReturnsFromAPowerCutWithOneCoreAway(t *testing.T) {

@@ -35,7 +35,8 @@ func TestARegionThatReturnsOverShallowQueuesChangesNoLeader(t *testing.T) {
 	if slow != nil {
 		t.Fatal(slow)
 	}
-	knownbug.Always(t, "Commits can pause on links with short queues", slowReturn(t, 8*time.Millisecond, mostSeeds))
+	knownbug.Always(t, "Commits can pause on links with short queues",
+		"seed *: <=1 takeovers, a gap of <=1.8s, level after <=5s", slowReturn(t, 8*time.Millisecond, mostSeeds))
 }
 
 func TestLossAndJitterOnAWideLineDoNotHoldUpAReturn(t *testing.T) {

@@ -1,7 +1,6 @@
 package fleet_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,37 +20,42 @@ const mostSeeds = 30
 // expectLate runs a case whose capacities allow every promise, from its own seed on, until a run is late.
 func expectLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, longestMs float64) {
 	t.Helper()
-	late := lateness(t, s, options, longestMs)
+	late := lateness(t, s, options)
 	for next := *s; late == nil && next.Seed < s.Seed+mostSeeds; {
 		next.Seed++
 		if fleet.Feasible(&next, options) == nil {
-			late = lateness(t, &next, options, longestMs)
+			late = lateness(t, &next, options)
 		}
 	}
-	knownbug.Always(t, issue, late)
+	knownbug.Always(t, issue, lateUpTo(longestMs), late)
 }
 
 // allowLate runs only the case's own seed. It is for an issue that too few seeds show to search for one.
 func allowLate(t *testing.T, issue string, s *scenario.Scenario, options fleet.Options, longestMs float64) {
 	t.Helper()
-	knownbug.Sometimes(t, issue, lateness(t, s, options, longestMs))
+	knownbug.Sometimes(t, issue, lateUpTo(longestMs), lateness(t, s, options))
 }
 
-// lateness returns a run's one expected failure. It is expected only up to the longest wait that is known of the case.
-func lateness(t *testing.T, s *scenario.Scenario, options fleet.Options, longestMs float64) error {
+// lateUpTo is the symptom of lateness, up to the longest wait that is known of a case.
+func lateUpTo(longestMs float64) string {
+	return fmt.Sprintf("with seed *, * deliveries were late, and took up to <=%v ms", longestMs)
+}
+
+// lateness returns a run's one expected failure.
+func lateness(t *testing.T, s *scenario.Scenario, options fleet.Options) error {
 	t.Helper()
 	if err := fleet.Feasible(s, options); err != nil {
 		t.Fatal(err)
 	}
 	options.LateUntil = time.Hour // late blocks are counted, and leave the list of violations to the other promises
 	r := run(t, s, options)
-	if len(r.Violations) > 0 || r.Delivery.Max > longestMs {
-		t.Errorf("with seed %d, it is worse than is known: %v", s.Seed, r)
+	if len(r.Violations) > 0 {
+		t.Errorf("with seed %d: %v", s.Seed, r)
 	}
 	if r.LatePairs == 0 {
 		return nil
 	}
-	return fmt.Errorf("with seed %d, %d deliveries were late, and took up to %.0f ms", s.Seed, r.LatePairs, r.Delivery.Max)
+	return fmt.Errorf("with seed %d, %d deliveries were late, and took up to %v ms", s.Seed, r.LatePairs, r.Delivery.Max)
 }
 
 func expectOnTime(t *testing.T, s *scenario.Scenario, options fleet.Options) {
@@ -109,10 +113,11 @@ func TestAFleetRecoversFromAShortageOfItsLines(t *testing.T) {
 					t.Errorf("with seed %d, it is worse than is known: %v", o.Seed, r)
 				}
 				if r.Fault() != "" {
-					slow = errors.New(r.String())
+					slow = fmt.Errorf("%s: it took %.1f times the least, at %.2f times the cost", r.Fault(), r.Took.Seconds()/r.Least().Seconds(), max(r.Bytes, r.Work))
 				}
 			}
-			knownbug.Always(t, "A fleet with nearly full lines is slow to make up an overload", slow)
+			knownbug.Always(t, "A fleet with nearly full lines is slow to make up an overload",
+				"*: it took <=2.7 times the least, at <=1.2 times the cost", slow)
 		})
 	}
 }

@@ -54,7 +54,8 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 				t.Run(fmt.Sprint(share, "/", seed+1), func(t *testing.T) {
 					t.Parallel()
 					used[i][seed] = straggle(t, Lines, share, seed+1)
-					knownbug.Sometimes(t, "A receiver on too thin a line may not fill it", shortfall(used[i][seed]))
+					knownbug.Sometimes(t, "A receiver on too thin a line may not fill it",
+						"it missed <=15% of what it can carry", shortfall(used[i][seed]))
 				})
 			}
 		}
@@ -63,7 +64,7 @@ func TestAReceiverThatIsTooSlowGetsWhatItCanCarryAndHoldsUpNobody(t *testing.T) 
 
 func shortfall(used float64) error {
 	if used < 0.9 {
-		return fmt.Errorf("it got %.0f%% of what it can carry", 100*used)
+		return fmt.Errorf("it missed %.1f%% of what it can carry", 100*(1-used))
 	}
 	return nil
 }

@@ -25,7 +25,6 @@ load: {clients: 1, sizes: [{bytes: 100, share: 1}], rate: [{at: 0s, per_s: 200}]
 
 func TestGreetingsAndHeartbeatsLeaveThinUplinksFree(t *testing.T) {
 	t.Parallel()
-	const longestKnown = 2500 * time.Millisecond
 	var jams []error
 	for seed := 1; seed <= 40; seed++ {
 		s, err := scenario.Parse(fmt.Appendf(nil, thinUplinks, seed))
@@ -43,8 +42,8 @@ func TestGreetingsAndHeartbeatsLeaveThinUplinksFree(t *testing.T) {
 				longest = max(longest, n.up.booked-at)
 			}
 		}
-		if longest > longestKnown || len(f.violations) > 0 {
-			t.Errorf("seed %d: an uplink had a queue of %v; %v", seed, longest, f.violations)
+		if len(f.violations) > 0 {
+			t.Errorf("seed %d: %v", seed, f.violations)
 		}
 		if longest > time.Second {
 			jams = append(jams, fmt.Errorf("seed %d: an uplink had a queue of %v", seed, longest))
@@ -53,5 +52,6 @@ func TestGreetingsAndHeartbeatsLeaveThinUplinksFree(t *testing.T) {
 	if len(jams) > 1 {
 		t.Errorf("it is worse than is known: %v", jams)
 	}
-	knownbug.Sometimes(t, "A very thin uplink can be overrated at its start", errors.Join(jams...))
+	knownbug.Sometimes(t, "A very thin uplink can be overrated at its start",
+		"seed *: an uplink had a queue of <=2.5s", errors.Join(jams...))
 }
