@@ -25,6 +25,8 @@ const (
 	// congestedFor is how long one sign of congestion counts. On a full link every connection to a peer may wait that long for its retry.
 	congestedFor = stream.DeliveryDeadline
 	recentFor    = 4 * congestedFor
+	// longestQueue is how long the batches that wait may take at the rate that the link has shown.
+	longestQueue = stream.DeliveryDeadline / 2
 	// The control messages on one subject take 1/subjectShare of what the link carries, which leaves most of it
 	// to the batches that they are about. But one may go after longestSpacing.
 	subjectShare, longestSpacing = 16, stream.DeliveryDeadline / 2
@@ -119,18 +121,21 @@ func (p *peer) sendSparingly(conn *transport.Conn, about subject, frame []byte) 
 	return true
 }
 
-// takesAgain reports whether a batch that the peer has asked for is worth sending.
-func (p *peer) takesAgain(batch subject) bool {
-	congested := p.congestion.lasts()
-	if slices.ContainsFunc(p.payload[:], func(s *socket) bool { return (congested || s.outflow.flowing) && s.outflow.holds(batch) }) {
+// takes reports whether a batch is worth sending. again says that the peer has asked for it.
+func (p *peer) takes(batch subject, again bool) bool {
+	c := &p.congestion
+	if !again && !c.lasts() {
+		return true
+	}
+	if slices.ContainsFunc(p.payload[:], func(s *socket) bool { return (c.lasts() || s.outflow.flowing) && s.outflow.holds(batch) }) {
 		return false
 	}
-	if !p.congestion.isRecent() {
+	if !again || !c.isRecent() {
 		return true
 	}
 	waiting := 0
 	for _, s := range p.payload {
 		waiting += s.outflow.waitingBytes()
 	}
-	return float64(waiting) <= p.congestion.rate()*stream.DeliveryDeadline.Seconds()/2
+	return float64(waiting) <= c.rate()*longestQueue.Seconds()
 }

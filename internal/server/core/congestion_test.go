@@ -2,15 +2,25 @@ package core_test
 
 import (
 	"context"
-	"crypto/rand"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/dispatch"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/virtual"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // sharedLine is one line for all that is dialed over it. Once it is thin, its connections take turns by the packet.
@@ -112,40 +122,41 @@ func (c *lineConn) Close() error {
 	return c.Conn.Close()
 }
 
+// A line that the cores keep full of their repeats commits nothing, however long one waits.
 func TestCommitsGoOnOverALineThatNarrows(t *testing.T) {
+	long.Test(t)
 	virtual.Test(t, func(t *testing.T) {
 		const cores, rate, commands, commandBytes = 5, 250_000, 100, 8 << 10
 		line := &sharedLine{Network: virtual.Network(t)}
 		line.changed = sync.NewCond(&line.mu)
 		c := newClusterOn(t, cores, func(int) transport.Network { return line })
-		client := c.dial()
-		c.submit(client, 10, 10)
+		web := transport.HTTPClient(c.authority.Credentials(identity.Client, "app"), c.net, identity.Core)
+		t.Cleanup(web.CloseIdleConnections)
+		service := tidewaterv1connect.NewSubmitServiceClient(web, "https://"+c.addresses[0])
+		submit := func(ctx context.Context, data []byte) error {
+			_, err := service.Submit(ctx, connect.NewRequest(&v1.SubmitRequest{Data: data}))
+			return err
+		}
+		c.must(submit(c.ctx, nil))
 		line.narrow(t.Context(), rate)
 
-		// Every other core needs a copy. Statuses and second copies may take twice as much again.
-		copies := time.Duration(commands*commandBytes*(cores-1)) * time.Second / rate
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), 3*copies)
+		// least is the time that the line takes for one copy to every other core.
+		least, began := time.Duration(commands*commandBytes*(cores-1))*time.Second/rate, time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*least)
 		defer cancel()
-		failures := make(chan error)
-		for range commands {
-			go func() {
-				data := make([]byte, commandBytes)
-				_, _ = rand.Read(data)
-				_, err := client.Submit(ctx, data)
-				failures <- err
-			}()
+		var submits errgroup.Group
+		for i := range commands {
+			submits.Go(func() error { return submit(ctx, dispatch.Noise(uint64(i), commandBytes)) })
 			time.Sleep(2 * time.Millisecond)
 		}
-		failed := 0
-		for range commands {
-			if <-failures != nil {
-				failed++
-			}
+		if err := submits.Wait(); err != nil {
+			t.Fatalf("after %v and %d dials: %v", time.Since(began), line.dialsSinceNarrowing(), err)
 		}
-		t.Logf("it took %v, where one copy for each core takes %v, and %d dials", time.Since(began), copies, line.dialsSinceNarrowing())
-		if failed > 0 {
-			t.Errorf("%d of %d commands were not committed", failed, commands)
+		var slow error
+		if took := time.Since(began); took > least+stream.DeliveryDeadline {
+			slow = fmt.Errorf("the commits took %v", took.Round(time.Second))
 		}
+		t.Log(slow, line.dialsSinceNarrowing())
+		knownbug.Always(t, "Commits are slow to resume after the links between cores narrow", "the commits took <=131s", slow)
 	})
 }

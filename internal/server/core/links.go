@@ -138,7 +138,7 @@ func (l *links) send(s paxos.Send) {
 // sendPayload gets batches only from the machine's goroutine.
 func (p *peer) sendPayload(s paxos.Send, head, payload []byte) {
 	_, isBatch := s.Message.(paxos.Batch)
-	if isBatch && s.Again && !p.takesAgain(subjectOf(s.Message, p.self)) {
+	if isBatch && !p.takes(subjectOf(s.Message, p.self), s.Again) {
 		return
 	}
 	if via, conn := p.connFor(s); conn != nil && conn.Send(head, payload) && isBatch {
