@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
@@ -142,15 +141,16 @@ func TestCommitsGoOnOverALineThatNarrows(t *testing.T) {
 
 		// least is the time that the line takes for one copy to every other core.
 		least, began := time.Duration(commands*commandBytes*(cores-1))*time.Second/rate, time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), 10*least)
-		defer cancel()
-		var submits errgroup.Group
+		var submits sync.WaitGroup
+		defer submits.Wait()
 		for i := range commands {
-			submits.Go(func() error { return submit(ctx, dispatch.Noise(uint64(i), commandBytes)) })
+			submits.Go(func() { _ = submit(t.Context(), dispatch.Noise(uint64(i), commandBytes)) }) // A call ends after a minute, and its command goes on.
 			time.Sleep(2 * time.Millisecond)
 		}
-		if err := submits.Wait(); err != nil {
-			t.Fatalf("after %v and %d dials: %v", time.Since(began), line.dialsSinceNarrowing(), err)
+		for ; c.cores[0].Status().GetLastIndex() <= commands; time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > 10*least {
+				t.Fatalf("the log ends at %d, after %d dials", c.cores[0].Status().GetLastIndex(), line.dialsSinceNarrowing())
+			}
 		}
 		var slow error
 		if took := time.Since(began); took > least+stream.DeliveryDeadline {
