@@ -54,17 +54,17 @@ func (s *setting) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-// Validate rejects a key that is no command's flag.
+// Validate rejects a key that no command would take, so that none is dropped in silence.
 func (f configFile) Validate(app *kong.Application) error {
 	unknown := maps.Clone(f)
 	err := kong.Visit(app, func(node kong.Visitable, next kong.Next) error {
-		if flag, ok := node.(*kong.Flag); ok {
+		if flag, ok := node.(*kong.Flag); ok && !flag.Tag.Has("noconfig") {
 			delete(unknown, flag.Name)
 		}
 		return next(nil)
 	})
 	if len(unknown) > 0 {
-		return fmt.Errorf("the configuration has keys that name no flag: %q", slices.Sorted(maps.Keys(unknown)))
+		return fmt.Errorf("the configuration has keys that name no flag, or one that is only for the command line: %q", slices.Sorted(maps.Keys(unknown)))
 	}
 	return err
 }

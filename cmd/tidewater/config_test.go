@@ -158,3 +158,17 @@ func TestAFileThatNamesAnArchiveAlsoNamesItsCluster(t *testing.T) {
 		equal(t, "cores, with "+c.file, meantForArchive(parsed, "cores"), c.meant)
 	}
 }
+
+func TestNoKeyThatGuardsAnAnswerIsDropped(t *testing.T) {
+	parse := func(text string, args ...string) (line commandLine, err error) {
+		file := filepath.Join(t.TempDir(), "tidewater.yaml")
+		equal(t, "the error of writing", os.WriteFile(file, []byte(text), 0o600), nil)
+		_, err = newParser(t.Context(), &line).Parse(append(args, "--config", file))
+		return line, err
+	}
+	worker := must(parse("name: dispatch\nworker: gates\n", "tail"))(t).Tail.Worker
+	equal(t, "the worker", worker != nil && *worker == "gates", true)
+	equal(t, "the epoch", must(parse("epoch: 7\n", "await", "--index=1", "--name=a"))(t).Await.Epoch, 7)
+	_, err := parse("request: a.csr\n", "issue", "--authority=a", "client", "b")
+	contains(t, "the error", fmt.Sprint(err), `only for the command line: ["request"]`)
+}

@@ -48,7 +48,7 @@ type awaitCommand struct {
 	Name     string        `help:"The subscription's name." required:"" placeholder:"SUBSCRIPTION" noconfig:""`
 	Zone     *string       `help:"Wait only for the depots in this zone." placeholder:"NAME" noconfig:""`
 	Declared bool          `help:"Wait only for the depots that have a declared worker of that name." noconfig:""`
-	Epoch    uint64        `help:"The command's epoch. With it, await fails if a restore has undone the command." placeholder:"N" noconfig:""`
+	Epoch    uint64        `help:"The command's epoch. With it, await fails if a restore has undone the command." placeholder:"N"`
 	Timeout  time.Duration `help:"How long to wait. With 0s, each depot is only asked." default:"10s" noconfig:""`
 }
 

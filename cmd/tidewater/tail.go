@@ -37,7 +37,7 @@ type tailCommand struct {
 	Count  *uint64  `help:"Exit after this many commands." placeholder:"N"`
 	Key    []string `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
 	Name   string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
-	Worker *string  `help:"The worker's id, where a depot has several of one --name. A later tail with the same id ends this one." placeholder:"ID" noconfig:""`
+	Worker *string  `help:"The worker's id, where a depot has several of one --name. A later tail with the same id ends this one." placeholder:"ID"`
 	JSON   bool     `help:"Print index, epoch, client, seq, time, lease_time_us, sender, key, data (base64) and proof as one JSON object a line."`
 }
 
