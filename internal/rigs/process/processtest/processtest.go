@@ -43,6 +43,7 @@ func Parallel(t *testing.T, need int) {
 	if need >= LargeCluster {
 		long.Test(t)
 	}
+	dependOnSources(t)
 	t.Parallel()
 	share := int64(min(need, processors))
 	err := free.Acquire(t.Context(), share)
@@ -103,6 +104,7 @@ func run(name string, args ...string) error {
 
 func (p *program) path(t testing.TB) string {
 	t.Helper()
+	dependOnSources(t)
 	p.once.Do(func() { p.err = p.build() })
 	if p.err != nil {
 		t.Fatal(p.err)
