@@ -15,8 +15,10 @@ import (
 const windowBytes = 1 << 20
 
 // delay is about that of loopback. It makes every exchange take time, so that a loop of calls cannot stop the clock.
-// It is uneven, so that messages on different connections meet in a new order in each run.
-func delay() time.Duration { return 20*time.Microsecond + rand.N(180*time.Microsecond) }
+// It is uneven, so that messages on different connections meet in a new order with each seed.
+func delay(chance *rand.Rand) time.Duration {
+	return 20*time.Microsecond + time.Duration(chance.Int64N(int64(180*time.Microsecond)))
+}
 
 // conn is one end of a connection.
 type conn struct {
@@ -116,6 +118,7 @@ func (c *conn) SetWriteDeadline(t time.Time) error {
 type pipe struct {
 	mu             sync.Mutex // guards all below
 	changed        *sync.Cond
+	chance         *rand.Rand
 	data           bytes.Buffer // written, and not yet read
 	inFlight       int          // how many of data's last bytes have yet to arrive
 	reader, writer end
@@ -129,8 +132,8 @@ type end struct {
 
 func (e *end) late() bool { return !e.deadline.IsZero() && !time.Now().Before(e.deadline) }
 
-func newPipe() *pipe {
-	p := new(pipe)
+func newPipe(chance *rand.Rand) *pipe {
+	p := &pipe{chance: chance}
 	p.changed = sync.NewCond(&p.mu)
 	return p
 }
@@ -138,7 +141,7 @@ func newPipe() *pipe {
 // send has bytes arrive after a delay, or with the ones that are in flight already.
 func (p *pipe) send(b []byte) {
 	if p.inFlight == 0 && len(b) > 0 {
-		time.AfterFunc(delay(), func() { p.change(p.arrive) })
+		time.AfterFunc(delay(p.chance), func() { p.change(p.arrive) })
 	}
 	p.data.Write(b)
 	p.inFlight += len(b)

@@ -7,6 +7,7 @@ package memnet
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -21,10 +22,14 @@ var loopback = netip.MustParseAddr("127.0.0.1")
 
 // Network implements transport.Network. The zero value is ready, and belongs to the bubble that first uses it.
 type Network struct {
+	// Seed decides the delays. Each direction of a connection draws its own, so traffic on one changes no other's.
+	Seed uint64
+
 	mu        sync.Mutex // guards all below
 	listeners map[netip.AddrPort]*listener
 	conns     map[*conn]struct{}
-	ports     int // how many were given out
+	ports     int    // how many were given out
+	streams   uint64 // of random numbers, likewise
 	closed    bool
 }
 
@@ -62,8 +67,9 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, failed("dial", nil, err)
 	}
 	remote := net.TCPAddrFromAddrPort(to)
+	there, back := n.newStreams()
 	select {
-	case <-time.After(delay() + delay()):
+	case <-time.After(delay(there) + delay(back)):
 	case <-ctx.Done():
 		return nil, failed("dial", remote, ctx.Err())
 	}
@@ -72,7 +78,7 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	for at, l := range n.listeners {
 		if covers(at, to) {
 			local := net.TCPAddrFromAddrPort(netip.AddrPortFrom(loopback, n.newPort()))
-			up, down := newPipe(), newPipe()
+			up, down := newPipe(there), newPipe(back)
 			near := &conn{network: n, in: down, out: up, local: local, remote: remote}
 			far := &conn{network: n, in: up, out: down, local: remote, remote: local}
 			n.conns[near], n.conns[far] = struct{}{}, struct{}{}
@@ -95,6 +101,13 @@ func (n *Network) Close() {
 	for c := range n.conns {
 		c.close()
 	}
+}
+
+func (n *Network) newStreams() (there, back *rand.Rand) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.streams += 2
+	return rand.New(rand.NewPCG(n.Seed, n.streams-1)), rand.New(rand.NewPCG(n.Seed, n.streams))
 }
 
 func (n *Network) newPort() uint16 {

@@ -118,3 +118,32 @@ func TestClosingTheNetworkEndsAllWaits(t *testing.T) {
 		wantError(t, err, net.ErrClosed)
 	})
 }
+
+func TestTheSeedAloneDecidesAConnectionsDelays(t *testing.T) {
+	delays := func(seed uint64, beside int) (all [8]time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			n := &Network{Seed: seed}
+			took := func(from, to net.Conn) time.Duration {
+				began := time.Now()
+				_, err := from.Write([]byte{1})
+				wantError(t, err, nil)
+				_, err = to.Read(make([]byte, 1))
+				wantError(t, err, nil)
+				return time.Since(began)
+			}
+			near, far := connect(t, n)
+			otherNear, otherFar := connect(t, n)
+			for i := range all {
+				for range beside {
+					took(otherNear, otherFar)
+					took(far, near)
+				}
+				all[i] = took(near, far)
+			}
+		})
+		return all
+	}
+	if first, again, other := delays(1, 0), delays(1, 3), delays(2, 0); first != again || first == other {
+		t.Errorf("one seed gives %v and %v, and another %v", first, again, other)
+	}
+}
