@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -186,7 +187,7 @@ func runOnTwoMachines(t *testing.T, cfg Config) {
 	if cfg.Authority, err = NewAuthority(cfg.Scenario); errors.Join(err, hostsErr) != nil {
 		t.Fatal(err, hostsErr)
 	}
-	cfg.Start = time.Now().Add(3 * time.Second)
+	cfg.Start = time.Now().Add(8 * time.Second)
 	machines, ctx := errgroup.WithContext(t.Context())
 	for place := range cfg.Hosts {
 		own := cfg
@@ -225,8 +226,27 @@ events:
 		t.Errorf("merging one machine's records of two: %v", err)
 	}
 	result := judge(t, cfg, cfg.Out)
-	if faults := result.Detail.Faults; result.Processes != 7 || result.Detail.Hosts != 2 || len(faults) != 2 || strings.Count(faults[1].Who, "core-") != 1 {
-		t.Errorf("%d processes on %d machines, faults %+v", result.Processes, result.Detail.Hosts, faults)
+	faults := result.Detail.Faults
+	if result.Processes != 7 || result.Detail.Hosts != 2 || len(faults) != 2 {
+		t.Fatalf("%d processes on %d machines, faults %+v", result.Processes, result.Detail.Hosts, faults)
+	}
+	// Each machine asks its own cores who leads, so two can differ during an election.
+	ballots := map[uint64]bool{}
+	both, _ := Records(cfg.Out)
+	for _, dir := range both {
+		var host check.Host
+		text, err := os.ReadFile(filepath.Join(dir, "host.json"))
+		if err := errors.Join(err, json.Unmarshal(text, &host)); err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range host.Changes {
+			if c.Firing == 1 && !c.Undo {
+				ballots[c.Ballot] = true
+			}
+		}
+	}
+	if strings.Count(faults[1].Who, "core-") != len(ballots) {
+		t.Errorf("%q led under the ballots %v", faults[1].Who, ballots)
 	}
 	if machines := result.Detail.Machines; machines[0].LongestStallMs == 0 || machines[1].LongestStallMs == 0 {
 		t.Errorf("no timer is exact, yet a witness saw nothing: %+v", machines)
