@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 
@@ -23,6 +25,10 @@ import (
 
 func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 	const readers, commandBytes, receiverBytes = 250, 1_000_000, 200 << 20
+	knownMiB := 512
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		knownMiB *= 10 // Go says that the detector takes five to ten times the memory.
+	}
 	type service = tidewaterv1connect.SubscribeServiceClient
 	for name, begin := range map[string]func(context.Context, service, uint64) error{
 		"subscribers that stall": func(ctx context.Context, node service, from uint64) error {
@@ -66,7 +72,7 @@ func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 			if peak := must(must(procfs.NewProc(receiver.PID))(t).NewStatus())(t).VmHWM; peak > receiverBytes {
 				excess = fmt.Errorf("the receiver took %d MiB", peak>>20)
 			}
-			knownbug.Sometimes(t, "A crowd of readers can take a receiver past 200 MiB", "the receiver took <=512 MiB", excess)
+			knownbug.Sometimes(t, "A crowd of readers can take a receiver past 200 MiB", fmt.Sprintf("the receiver took <=%d MiB", knownMiB), excess)
 		})
 	}
 }
