@@ -25,7 +25,7 @@ import (
 
 func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 	const readers, commandBytes, receiverBytes = 250, 1_000_000, 200 << 20
-	knownMiB := 512
+	knownMiB := (receiverBytes + 2*readers*commandBytes) >> 20 // Each reader holds a command, and the collector allows as much again.
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		knownMiB *= 10 // Go says that the detector takes five to ten times the memory.
 	}

@@ -15,7 +15,7 @@ Four marks also had no ceiling, and the lab's excused a receiver that never reac
 
 | new ceiling | seen | why |
 |---|---|---|
-| A crowd of readers, 512 MiB | 204 to 352 | What the known issue tells operators to provide. I first overlooked the race detector, under which it took up to 1,144. There it is ten times as much |
+| A crowd of readers, 676 MiB | 204 to 439 | The promise, and two commands for each reader. My first choice of 512 would have failed by chance, and under the race detector, where it took up to 1,144. There it is ten times as much |
 | A late core, 6 s | 4.6 s | The known issue has nearly 5 s, and the test is not quite repeatable |
 | Shallow queues: one takeover, a gap of 1.8 s, level after 5 s | None, 0.16 s, 2.05 s | The gap is the known issue's worst. The other two are my choice |
 | A quiet client, 12 s, for each seed | Up to that. Only the last late seed was reported before | |
