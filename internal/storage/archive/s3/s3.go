@@ -28,6 +28,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/storage/archive"
 )
 
@@ -80,7 +81,7 @@ func Open(location string, getenv func(string) string) (archive.Store, error) {
 	file, profile := getenv("AWS_SHARED_CREDENTIALS_FILE"), getenv("AWS_PROFILE")
 	if (file != "" || profile != "") && getenv("AWS_ACCESS_KEY_ID") == "" {
 		keys = credentials.NewFileAWSCredentials(file, cmp.Or(profile, "default")) // No file means ~/.aws/credentials.
-		if err := checkProfile(keys, cmp.Or(profile, "default")); err != nil {
+		if err := checkProfile(keys, cmp.Or(profile, "default"), profileFiles(getenv)); err != nil {
 			return nil, err
 		}
 	} else if getenv("AWS_ACCESS_KEY_ID") == "" || getenv("AWS_SECRET_ACCESS_KEY") == "" {
@@ -97,17 +98,6 @@ func Open(location string, getenv func(string) string) (archive.Store, error) {
 		Region: cmp.Or(getenv("AWS_REGION"), getenv("AWS_DEFAULT_REGION")),
 	})
 	return &bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/")}, err
-}
-
-// checkProfile refuses one that gives no keys, since the library would send its requests unsigned. A failure to get them
-// may pass, and each request reports it.
-func checkProfile(keys *credentials.Credentials, profile string) error {
-	found, err := keys.GetWithContext(nil)
-	if err == nil && (found.AccessKeyID == "" || found.SecretAccessKey == "") {
-		return fmt.Errorf("the AWS profile %.80q has no keys, and tidewater assumes no role_arn; use a profile with keys, "+
-			"or with a credential_process such as 'aws configure export-credentials --profile ROLE'", profile)
-	}
-	return nil
 }
 
 // framed refuses an answer that only the end of its connection ends, since a part of that would pass for the whole.
@@ -176,11 +166,17 @@ func (b *bucket) Put(ctx context.Context, name string, content io.Reader, size i
 func (b *bucket) Create(ctx context.Context, name string, content []byte) error {
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(content), int64(len(content)), options)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
-		return nil
+	for try := 1; ; try++ {
+		_, err := b.client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(content), int64(len(content)), options)
+		status := minio.ToErrorResponse(err).StatusCode
+		if status == http.StatusPreconditionFailed {
+			return nil
+		}
+		// A conflict says that another write of the object was under way. The library does not ask again.
+		if status != http.StatusConflict || try == tries || wake.After(ctx, minio.DefaultRetryUnit) != nil {
+			return b.explain(name, err)
+		}
 	}
-	return b.explain(name, err)
 }
 
 func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, int64, error) {

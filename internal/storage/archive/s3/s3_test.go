@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/iotest"
@@ -229,6 +230,49 @@ func TestAProfileWithoutKeysIsRefused(t *testing.T) {
 	_, err := s3.Open("s3://depots/history", func(name string) string { return env[name] })
 	if err == nil || !strings.Contains(err.Error(), "role_arn") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAProfileWithARoleIsRefusedBesideKeys(t *testing.T) {
+	const keys, role = "aws_access_key_id = user\naws_secret_access_key = secret\n", "role_arn = arn:aws:iam::1:role/archive\n"
+	for name, files := range map[string]struct {
+		config, credentials string
+		refused             bool
+	}{
+		"in one file":        {"", "[depots]\n" + keys + role, true},
+		"in two files":       {"[profile depots]\n" + role, "[depots]\n" + keys, true},
+		"of another profile": {"[profile other]\n" + role, "[depots]\n" + keys, false},
+	} {
+		folder := t.TempDir()
+		config, credentials := filepath.Join(folder, "config"), filepath.Join(folder, "credentials")
+		check(t, errors.Join(os.WriteFile(config, []byte(files.config), 0o600), os.WriteFile(credentials, []byte(files.credentials), 0o600)))
+		env := map[string]string{
+			"AWS_ENDPOINT_URL": "http://127.0.0.1:1", "AWS_PROFILE": "depots",
+			"AWS_CONFIG_FILE": config, "AWS_SHARED_CREDENTIALS_FILE": credentials,
+		}
+		_, err := s3.Open("s3://depots/history", func(name string) string { return env[name] })
+		if (err != nil) != files.refused || (files.refused && !strings.Contains(err.Error(), "role_arn")) {
+			t.Errorf("with a role %s: %v", name, err)
+		}
+	}
+}
+
+func TestACreationIsRepeatedAfterAConflict(t *testing.T) {
+	for _, conflicts := range []int64{1, 100} {
+		var puts atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if puts.Add(1) <= conflicts {
+				http.Error(w, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
+			}
+		}))
+		t.Cleanup(server.Close)
+		env := map[string]string{
+			"AWS_ENDPOINT_URL": server.URL, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_REGION": "us-east-1",
+		}
+		err := open(t, "s3://depots/history", func(name string) string { return env[name] }).Create(t.Context(), "archive", []byte("id"))
+		if (err == nil) != (conflicts == 1) || puts.Load() != min(conflicts+1, 3) {
+			t.Errorf("with %d conflicts, it ends after %d requests with %v", conflicts, puts.Load(), err)
+		}
 	}
 }
 
