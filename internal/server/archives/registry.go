@@ -46,13 +46,25 @@ func (s *Service) RegisterArchive(ctx context.Context, r *connect.Request[v1.Reg
 		return nil, toConnect(err)
 	}
 	held, taken := state.Archives[metaChange.Name]
-	if !taken && len(state.Archives) > 0 { // The rules of format 6 would grant it.
+	if !taken && len(state.Archives) > 0 && !isStepOfOldMove(state.Archives, metaChange) { // The rules of format 6 would grant it.
 		return nil, toConnect(state.Archives.RefuseAnother().Err())
 	}
 	if r.Msg.GetReplace() || archive.Succeeds(metaChange.ID, held.ID) {
 		metaChange.Replaces = held.ID
 	}
 	return respond(&v1.RegisterArchiveResponse{}, s.decide(ctx, metaChange))
+}
+
+// isStepOfOldMove recognizes how a writer of v0.5.0 gives an archive a new id. It registers a guard, which has the cores
+// keep all, releases the archive, registers that anew, and releases the guard.
+func isStepOfOldMove(registered metadata.Archives, r metadata.RegisterArchive) bool {
+	guardOf := func(id string) string { return "moving-" + archive.Origin(id) }
+	for _, a := range registered {
+		if r.ID == guardOf(a.ID) || a.ID == guardOf(r.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // ReportArchive implements ArchiveService. It takes word only of a block that this log has too.

@@ -10,10 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/remote"
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -189,5 +193,36 @@ func TestOneOfSeveralArchivesMovesAndFinalizeWaitsForTheOthersRelease(t *testing
 			c.must(c.remoteAs(identity.Operator).Release(c.ctx, name))
 		}
 		c.must(c.cores[0].Decide(c.ctx, metadata.Finalize{Format: stream.Format7}))
+	})
+}
+
+// That writer takes the name from the earlier id behind a second registration.
+func TestAWriterOfTheLastReleaseMovesItsArchiveBeforeFinalize(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, stores := newCoreWithSeveral(t, "a")
+		cores, id := c.remoteAs(identity.Operator), strings.Repeat("A", 26)
+		client := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Operator, "archiver"), c.net, identity.Core)
+		service := tidewaterv1connect.NewArchiveServiceClient(client, "https://"+c.addresses[0])
+		register := func(name, id string) error {
+			request := connect.NewRequest(&v1.RegisterArchiveRequest{Name: name, Id: id, Location: "/a"})
+			_, err := service.RegisterArchive(c.ctx, request)
+			return err
+		}
+		if other := "moving-" + strings.Repeat("B", 26); register(other, other) == nil {
+			t.Error("the guard of an unregistered archive is taken")
+		}
+		c.must(register("moving-"+id, "moving-"+id))
+		c.must(cores.Release(c.ctx, "a"))
+		if register("b", strings.Repeat("B", 26)) == nil {
+			t.Error("another archive is registered beside the guard")
+		}
+		moved := id + "AAAAAAIAAAAAAAAA"
+		c.must(register("a", moved))
+		c.must(cores.Release(c.ctx, "moving-"+id))
+		c.must(stores["a"].Put(c.ctx, "archive", strings.NewReader("tidewater archive "+moved+"\n"), 0))
+		c.archiveAmong(stores, "a")
+		c.wishToTrim(4, true)
+		c.archiveAmong(stores, "a")
+		c.awaitOldest(0, 4)
 	})
 }
