@@ -260,7 +260,8 @@ func (c *Cluster) Release(ctx context.Context, name string) error {
 	return err
 }
 
-// CheckReach returns nil if a store holds a registered archive, or a copy, with all that the cores take it to have.
+// CheckReach returns nil if a store holds a registered archive, or a copy, with all that the cores take it to have,
+// and all that they have deleted.
 func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 	head, registered, err := c.currentArchives(ctx)
 	if err != nil {
@@ -289,6 +290,9 @@ func (c *Cluster) CheckReach(ctx context.Context, store archive.Store) error {
 	if reach := min(h.End.NextIndex, shared); reach < claimed {
 		return fmt.Errorf("%s has the cores' commands up to %d, but the archive %s had the commands up to %d. If it was put "+
 			"back to an earlier copy, run 'tidewater archive --register %[3]s --replace'", store, reach-1, registered[i].GetName(), claimed-1)
+	}
+	if err := stored.CheckTrimmed(ctx, head); err != nil {
+		return err
 	}
 	return h.Trust(ctx, c.credentials)
 }
