@@ -63,14 +63,33 @@ func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpoch(t *testing.T) {
 	}
 }
 
+// It has the same objects as the sound archive in TestVerifyMissesNoEpochThatTheLastReleaseHasRemoved.
 func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpochBesideARetention(t *testing.T) {
 	b := newRestoredBed(t, stream.Format6)
+	if doubts := b.verify().Doubts; len(doubts) != 0 {
+		t.Errorf("verify doubts a whole archive: %q", doubts)
+	}
 	b.cutToTrace(time.Microsecond)
+	report := b.verify()
+	if len(report.Doubts) != 1 {
+		t.Errorf("verify has the doubts %q", report.Doubts)
+	}
 	var failure error
-	if b.verify().Err() == nil {
+	if report.Err() == nil {
 		failure = errors.New("verify passes it")
 	}
 	knownbug.Always(t, "`verify` passes a copy that has only the object `witnessed` of its first epochs", failure)
+}
+
+func TestVerifyNoticesACopyThatWasCutAfterFinalizeBesideARetention(t *testing.T) {
+	b := newRestoredBed(t, stream.Format6)
+	b.log.Finalize(stream.Format7)
+	b.log.Grow(1, "a")
+	b.write()
+	b.cutToTrace(time.Microsecond)
+	if err := b.verify().Err(); err == nil || !strings.Contains(err.Error(), "all of this epoch is missing") {
+		t.Errorf("verify says %v", err)
+	}
 }
 
 func TestVerifyMissesNoEpochThatTheRetentionHasRemoved(t *testing.T) {
