@@ -46,7 +46,11 @@ func (s *session) answer(ctx context.Context) error {
 
 func (s *session) answerQuestion(ctx context.Context, q metadata.Question) error {
 	wasAway := time.Since(s.answeredAt) > 2*noteEvery
-	err := s.passToken(ctx, 0)
+	before, err := s.find(ctx, q.LastIndex) // Each copy that gets the new token has this.
+	if err != nil {
+		return err
+	}
+	err = s.passToken(ctx, 0)
 	unwritable, isUnwritable := errors.AsType[*tokenKeptError](err)
 	if err != nil && !isUnwritable {
 		return err
@@ -55,7 +59,10 @@ func (s *session) answerQuestion(ctx context.Context, q metadata.Question) error
 	if err != nil {
 		return err
 	}
-	found.Arrives = wasAway
+	if found.Epoch != before.Epoch || found.Branch != before.Branch {
+		return errOtherHistory
+	}
+	found.NextIndex, found.Arrives = min(found.NextIndex, before.NextIndex), wasAway
 	if isUnwritable { // Another copy may yet win the token, so only what that has too may go.
 		reach := unwritable.kept.reachIn(max(found.Epoch, found.Branch))
 		if reach <= s.head.Oldest.FirstIndex {

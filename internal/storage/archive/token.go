@@ -70,10 +70,10 @@ func (t token) reachIn(epoch uint64) uint64 {
 	return reach
 }
 
-// isHeldBy reports whether a store with some tokens has had t. One of a higher rank is stored only after t was
-// found there, and is all that is left once a restore has taken the log back to t.
+// isHeldBy reports whether a store with some tokens has had t, or has won a later one, as after a restore has taken the log
+// back to t. Only its lowest shows that. The others may be offers that failed, since only a winner deletes the earlier ones.
 func (t token) isHeldBy(stored []token) bool {
-	return t == "" || slices.ContainsFunc(stored, func(s token) bool { return s == t || s.rank() > t.rank() })
+	return t == "" || slices.Contains(stored, t) || (len(stored) > 0 && slices.Min(stored).rank() > t.rank())
 }
 
 // tokenKeptError says that a store has had the log's token, and takes no new one.
@@ -133,7 +133,7 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 		}
 	}
 	s.own.Store(nil)
-	stored, err := s.checkToken(ctx, s.id, standing)
+	stored, err := s.checkToken(ctx, s.id, standing, "")
 	if err != nil {
 		return err
 	}
@@ -154,8 +154,19 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 		reach = 0
 	}
 	next := last.next(max(s.Epoch, s.head.Last.Branch.Number), reach)
-	if err := put(ctx, s.store, next.object(), nil); err != nil {
-		return &tokenKeptError{token(standing.Token), err}
+	offered := []token{next}
+	if len(stored) == 0 { // An offer must not be the store's lowest token.
+		stored = []token{token("").next(0, 0)}
+		offered = []token{stored[0], next}
+	}
+	for _, t := range offered {
+		if err := put(ctx, s.store, t.object(), nil); err != nil {
+			return &tokenKeptError{token(standing.Token), err}
+		}
+	}
+	if _, err := s.checkToken(ctx, s.id, standing, next); err != nil { // A clone may have been mounted just before the offer.
+		s.deleteTokens(ctx, []token{next})
+		return err
 	}
 	if err := s.Registry.PassToken(ctx, s.id, standing.Token, string(next)); err != nil {
 		return err
@@ -182,13 +193,14 @@ func (w *Writer) refuseIfOutdated(ctx context.Context, id string) error {
 	case standing.Token == "":
 		return w.checkAgainstReport(ctx, standing)
 	}
-	_, err = w.checkToken(ctx, id, standing)
+	_, err = w.checkToken(ctx, id, standing, "")
 	return err
 }
 
-// checkToken refuses an outdated copy, and returns the tokens in any other.
-func (w *Writer) checkToken(ctx context.Context, id string, standing Standing) ([]token, error) {
+// checkToken refuses an outdated copy, and returns the tokens in any other. The writer's own offer proves nothing.
+func (w *Writer) checkToken(ctx context.Context, id string, standing Standing, offer token) ([]token, error) {
 	stored, err := listAll(ctx, w.Store, tokensFolder, parseToken)
+	stored = slices.DeleteFunc(stored, func(t token) bool { return t == offer })
 	named := token(standing.Token)
 	replaces := standing.Replace && w.pass.token == ""
 	if err != nil || replaces || named.isHeldBy(stored) {

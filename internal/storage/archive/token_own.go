@@ -71,9 +71,10 @@ func (w *Writer) markIfOutdated(ctx context.Context, fresh token) error {
 	if own == nil {
 		return nil
 	}
-	for range 2 { // A listing may miss both tokens of another exchange.
+	showsOwn := func(t token) bool { return t != fresh && (t == *own || t.rank() > own.rank()) } // or another writer's after it
+	for range 2 {                                                                                // A listing may miss both tokens of another exchange.
 		stored, err := listAll(ctx, w.Store, tokensFolder, parseToken)
-		if err != nil || own.isHeldBy(slices.DeleteFunc(stored, func(t token) bool { return t == fresh })) {
+		if err != nil || slices.ContainsFunc(stored, showsOwn) {
 			return err
 		}
 	}
