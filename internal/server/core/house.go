@@ -83,6 +83,7 @@ func (c *Core) keepHouse(ctx context.Context) {
 		if failing = err != nil; spaceErr == nil {
 			disk.judge(last, max(now-lastAt, houseEvery), c.keeper.Headroom())
 			c.diskRoomy.Store(!disk.low)
+			c.log.SetRoom(disk.used + disk.free - reserveBytes - c.keeper.Headroom())
 			report := retention.Describe(c.log)
 			c.mu.Lock()
 			c.standing.space = disk

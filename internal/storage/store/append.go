@@ -57,8 +57,9 @@ type writer struct {
 	file   vfs.File
 	salt   uint64 // Of the segment that the frame is for.
 	synced position
-	rollAt int64 // The size at which the next segment begins.
 	frame  frame
+	// openingBytes is the size of the segment's first frame, or 0 if it takes no other. stagger is the core's number.
+	openingBytes, stagger int64
 
 	// cooling names an older segment, evicted up to cooled. It is not kept open, or a trim would not free its space.
 	cooling string
@@ -215,16 +216,16 @@ func (l *Log) noteSynced() error {
 
 func (l *Log) makeRoom() error {
 	w := &l.w
-	switch full := w.frame.end >= w.rollAt || len(w.index) >= maxSegmentBlocks; {
+	switch full := w.frame.end >= l.rollAt() || len(w.index) >= maxSegmentBlocks; {
 	case full && w.frame.empty():
 		return l.roll()
-	case w.frame.end-w.frame.start < min(maxFrameBytes, l.segmentBytes):
+	case w.frame.end-w.frame.start < min(maxFrameBytes, l.segmentSize()):
 		return nil
 	}
 	if err := l.flush(); err != nil {
 		return err
 	}
-	if w.frame.end >= w.rollAt {
+	if w.frame.end >= l.rollAt() {
 		return l.roll()
 	}
 	return nil
@@ -409,9 +410,7 @@ func (l *Log) rollAfter(opens opening, repeated []stream.Block) error {
 	err = w.close()
 	s.bytes = w.frame.end
 	w.file, w.synced = file, position{segment: s.number, salt: w.salt, end: s.bytes}
-	// What is carried over stays a fraction of what is new. The cores' sizes
-	// differ, so that they do not all pay for a roll at the same moment.
-	w.rollAt = s.bytes + max(l.segmentBytes, s.bytes) + l.segmentBytes/32*int64(l.currentMeta().identity.Core)
+	w.openingBytes, w.stagger = s.bytes, int64(l.currentMeta().identity.Core)
 	w.frame.reset(s.bytes)
 	l.nextSegment++
 	if err := errors.Join(err, l.noteSynced()); err != nil {

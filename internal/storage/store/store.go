@@ -181,6 +181,8 @@ type Log struct {
 	checkpoints []checkpointFile
 	holes       record.Holes
 
+	roomShare atomic.Int64 // The most that a segment takes on this disk, or 0: see SetRoom.
+
 	cutShort atomic.Uint64 // The last segment that was found so before a write, until CheckFiles has seen it.
 	mark     mark
 	reached  reachedFile

@@ -100,7 +100,7 @@ func (l *Log) firstFor(oldest stream.Header) stream.Header {
 			filledBytes += fill.bytes
 		}
 	}
-	far := max(heldBytes, filledBytes) > mostHeldSpacings*int64(l.spacing())*l.segmentBytes
+	far := max(heldBytes, filledBytes) > mostHeldSpacings*int64(l.spacing())*l.segmentSize()
 	_, holed := l.holes.In(first.Number, oldest.Number)
 	if l.ReadsFail() { // That alone frees nothing. It takes a new trim, past a fault that has lasted.
 		holed = holed && oldest != l.meta.oldest && !l.holeDoubt.raised
