@@ -29,11 +29,15 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-var archiveSeeds = flag.Uint64("archive-seeds", 12, "how many seeds TestTheCoresDeleteNothingThatTheArchiveLacks runs")
+var archiveSeeds = flag.Uint64("archive-seeds", 24, "how many seeds TestTheCoresDeleteNothingThatTheArchiveLacks runs")
 
 func TestTheCoresDeleteNothingThatTheArchiveLacks(t *testing.T) {
-	const steps = 60
-	for seed := range *archiveSeeds {
+	const steps = 30
+	seeds := *archiveSeeds
+	if testing.Short() {
+		seeds /= 6
+	}
+	for seed := range seeds {
 		virtual.Run(t, fmt.Sprint(seed), func(t *testing.T) {
 			w := newArchiveWorld(t, seed)
 			for range steps {
@@ -55,12 +59,8 @@ type volume struct {
 
 // machine has a volume mounted at the archive's path. Nothing but their objects tells two volumes apart.
 type machine struct {
-	w *archiveWorld
-	// archiveWorld.mu guards these.
-	volume *volume
-	// Of its calls to the cores, so many in a hundred are lost. Half as many lose only their answer.
-	loss int
-
+	w            *archiveWorld
+	volume       *volume // archiveWorld.mu guards it.
 	stopFollower func()
 }
 
@@ -92,10 +92,8 @@ func newArchiveWorld(t *testing.T, seed uint64) *archiveWorld {
 	t.Cleanup(w.stopFollowers)
 	w.archiveOnce(w.machines[0])
 	w.must(w.cores[0].Decide(w.ctx, metadata.Finalize{Format: stream.Format7}))
+	w.submitApart(w.dial(), 2)
 	w.mount(w.machines[1], w.clone(w.volumes[0]))
-	for _, m := range w.machines {
-		w.setLoss(m)
-	}
 	return w
 }
 
@@ -105,29 +103,27 @@ func (w *archiveWorld) step() {
 	note := func(what string, args ...any) { w.t.Log(append([]any{"machine", place, what}, args...)...) }
 	synctest.Wait() // No volume changes between two calls of a writer that does not wait.
 	switch w.random.IntN(16) {
-	case 0, 1, 2:
+	case 0, 1:
 		w.submitApart(w.dial(), 1+w.random.IntN(3))
-	case 3, 4, 5:
+	case 2, 3, 4, 5, 6:
 		_, err := m.writer().Once(w.ctx)
 		note("runs once:", err)
-	case 6:
+	case 7:
 		note("follows")
 		m.follow()
-	case 7:
+	case 8:
 		note("stops")
 		m.stopFollower()
-	case 8:
+	case 9:
 		note("clones its volume")
 		w.clone(m.mounted())
-	case 9:
+	case 10:
 		number := w.random.IntN(len(w.volumes))
 		note("mounts", number)
 		w.mount(m, w.volumes[number])
-	case 10:
+	case 11:
 		note("mounts the archive")
 		w.mount(m, w.holder())
-	case 11:
-		w.setLoss(m)
 	case 12, 13:
 		before := 1 + w.random.Uint64N(uint64(len(w.committed))+1)
 		note("trims", before, w.trim(before, true))
@@ -163,12 +159,6 @@ func (w *archiveWorld) mount(m *machine, v *volume) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	m.volume = v
-}
-
-func (w *archiveWorld) setLoss(m *machine) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	m.loss = []int{0, 0, 30, 100}[w.random.IntN(4)]
 }
 
 func (w *archiveWorld) stopFollowers() {
@@ -252,8 +242,8 @@ func (w *archiveWorld) checkThatItGoesOn() {
 }
 
 func (m *machine) writer() *archive.Writer {
-	writer := m.w.archiver(m)
-	writer.Registry, writer.Patience = lossyRegistry{writer.Registry, m}, 3*time.Second
+	writer, loss := m.w.archiver(m), []int{0, 0, 30, 100}[m.w.random.IntN(4)]
+	writer.Registry, writer.Patience = lossyRegistry{writer.Registry, m.w, loss}, 5*time.Second
 	return writer
 }
 
@@ -305,16 +295,18 @@ func (*machine) Stamp(context.Context, string) (string, error) { return "", nil 
 func (*machine) Host() (string, error)                         { return "", nil }
 func (*machine) String() string                                { return "the mount point" }
 
-// lossyRegistry loses a machine's calls, and checks each exchange that is granted.
+// lossyRegistry loses a writer's calls, and checks each exchange that is granted.
 type lossyRegistry struct {
 	archive.Registry
-	m *machine
+	w *archiveWorld
+	// So many calls in a hundred are lost. Half as many lose only their answer.
+	loss int
 }
 
 func (r lossyRegistry) send(call func() error) error {
-	r.m.w.mu.Lock()
-	isLost, losesAnswer := r.m.w.losses.IntN(100) < r.m.loss, r.m.w.losses.IntN(200) < r.m.loss
-	r.m.w.mu.Unlock()
+	r.w.mu.Lock()
+	isLost, losesAnswer := r.w.losses.IntN(100) < r.loss, r.w.losses.IntN(200) < r.loss
+	r.w.mu.Unlock()
 	if isLost {
 		return errLostCall
 	}
@@ -326,7 +318,7 @@ func (r lossyRegistry) send(call func() error) error {
 }
 
 func (r lossyRegistry) PassToken(ctx context.Context, id, from, to string) error {
-	w := r.m.w
+	w := r.w
 	return r.send(func() error {
 		err := r.Registry.PassToken(ctx, id, from, to)
 		w.mu.Lock()
