@@ -122,7 +122,7 @@ func TestACloneThatWasOutdatedBeforeARestoreReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Always(t, cloneIssue, wronglyExpired, failure)
 }
 
 func TestACloneThatLacksWhatTheBackupReportsReleasesNoCommands(t *testing.T) {
