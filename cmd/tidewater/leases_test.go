@@ -150,8 +150,46 @@ func TestServedLeasesNeedATableAfterAnEarlierTrim(t *testing.T) {
 	succeeds(t, "", "trim", "--dir", plain.Dir, "--before", "3", "--yes")
 	s := serveLeases(plain)
 	s.awaitCode(connect.CodeFailedPrecondition)
-	succeeds(t, "", append(publish, "leases")...)
+	said, err := program(t, append(publish, "leases")...).CombinedOutput()
+	if err == nil {
+		t.Fatalf("a table that nothing bears out is published unasked: %s", said)
+	}
+	contains(t, "the refusal", string(said), "no other table of leases to compare")
+	succeeds(t, "", append(publish, "leases", "--yes")...)
 	must(s.acquire("ada"))(t)
+}
+
+// No lease is in force, but the Go replicas keep the place of a waiter who has stopped.
+func TestAFirstTableThatDiffersFromTheGoReplicasIsRefused(t *testing.T) {
+	s := newSite(t)
+	client, table := s.dial(s.ctx, t), new(lease.Table)
+	for _, request := range []string{
+		`{"lease":"acquire","name":"dock","holder":"ada","ttl_ms":60000,"id":"ada"}`,
+		`{"lease":"acquire","name":"dock","holder":"bob","ttl_ms":60000,"id":"bob","turn_ms":2000}`,
+		`{"lease":"withdraw","name":"dock","id":"ada"}`,
+	} {
+		must(client.SubmitKeyed(s.ctx, lease.Key("dock"), []byte(request)))(t)
+	}
+	source := must(tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: s.credentials(), Addresses: []string{s.receiver.Address()}}))(t)
+	defer source.Close()
+	var last tidewater.Command
+	for command, err := range source.Subscribe(s.ctx, tidewater.From(1)) {
+		equal(t, "the error of reading", err, nil)
+		_ = table.Apply(command) // bob is refused
+		if last = command; last.Index == 3 {
+			break
+		}
+	}
+	theirs := stateFile(t, string(must(table.MarshalJSON())(t)))
+	publish := []string{"publish", "--dir", s.Dir, "--index", "3", "--epoch", fmt.Sprint(last.Epoch), "--application"}
+	succeeds(t, "", append(publish, "locks", theirs)...)
+	succeeds(t, "", "trim", "--dir", s.Dir, "--before", "4", "--yes")
+	said, err := program(t, append(publish, "leases", stateFile(t, "[]"), "--yes")...).CombinedOutput()
+	if err == nil {
+		t.Fatalf("an empty table is published: %s", said)
+	}
+	contains(t, "the refusal", string(said), `not the table that the replicas of "locks" have`)
+	succeeds(t, "", append(publish, "leases", theirs)...)
 }
 
 func TestTokensRiseAcrossARestore(t *testing.T) {

@@ -94,7 +94,7 @@ func TestTheOnlyCopyOfAStateIsNotDeletedUnasked(t *testing.T) {
 	succeeds(t, "", append(retire, "--yes")...)
 	contains(t, "the lines", c.lines(), "no snapshots")
 
-	succeeds(t, "", c.publish("leases", "5", stateFile(t, "[]"))...)
+	succeeds(t, "", append(c.publish("leases", "5", stateFile(t, "[]")), "--yes")...)
 	c.refuses("granted a second time", c.publish("leases", "6", stateFile(t, "[]"))...)
 	contains(t, "the lines", c.lines(), "leases 5 2 B")
 }

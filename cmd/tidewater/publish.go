@@ -13,6 +13,9 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/apps/leaseapi"
 	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -27,7 +30,7 @@ type publishCommand struct {
 	Epoch       uint64        `help:"That command's epoch, as \"tidewater tail --json\" prints it." required:"" placeholder:"N"`
 	Proof       string        `help:"That command's proof, likewise. With it, the snapshot is taken in any history that has the same commands, and in no other."`
 	SHA256      digest        `name:"sha256" help:"The state's SHA-256. A state with another is refused as cut short." placeholder:"HEX"`
-	Yes         bool          `help:"Go on even if this replaces the lease service's table. Without it, a terminal is asked, and a script fails."`
+	Yes         bool          `help:"Go on even if this replaces the lease service's table, or nothing shows that the table is right. Without it, a terminal is asked, and a script fails."`
 	AllowEmpty  bool          `help:"Publish a state of 0 bytes, which is otherwise taken for a failed export."`
 	Timeout     time.Duration `help:"How long to keep trying." default:"1h"`
 }
@@ -49,10 +52,10 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		defer func() { _ = file.Close() }()
 	}
 	state, err := c.wholeState(file)
-	if err != nil {
-		return err
+	if err == nil && c.Application == identity.Leases {
+		state, err = c.checkedTable(ctx, state)
 	}
-	if err := c.confirmTable(ctx); err != nil {
+	if err != nil {
 		return err
 	}
 	credentials, err := cluster.load(cluster.cores)
@@ -72,19 +75,57 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// confirmTable asks before a table of leases is published over the service's own.
-func (c *publishCommand) confirmTable(ctx context.Context) error {
-	if c.Application != identity.Leases {
-		return nil
+// checkedTable returns a table of leases, unless it differs from the cluster's others. It asks if that is not known.
+func (c *publishCommand) checkedTable(ctx context.Context, state io.Reader) (io.Reader, error) {
+	text, err := io.ReadAll(state)
+	if err != nil {
+		return nil, err
 	}
 	report, err := c.survey(ctx)
 	if err != nil {
+		return nil, err
+	}
+	var warnings []string
+	if len(report.Line(identity.Leases).GetSnapshots()) > 0 {
+		warnings = append(warnings, "this replaces the table of leases that is published; a lease that it lacks can then be granted a second time")
+	}
+	if err := c.compareTable(ctx, report, text); errors.Is(err, leaseapi.ErrNoWitness) {
+		warnings = append(warnings, err.Error()+"; unless it is a Go replica's at this index, or no program has ever asked for a lease, "+
+			"a name can get two holders")
+	} else if err != nil {
+		return nil, fmt.Errorf("nothing was published: %w", err)
+	}
+	if len(warnings) > 0 {
+		err = confirm(ctx, strings.Join(warnings, "; and "), c.Yes)
+	}
+	return bytes.NewReader(text), err
+}
+
+func (c *publishCommand) compareTable(ctx context.Context, report admin.Report, text []byte) error {
+	switch {
+	case report.Voting == 0:
+		return errors.New("no core that votes has answered; see tidewater status")
+	case c.Index > report.LastIndex:
+		return fmt.Errorf("%w: the last is %d", tidewater.ErrSnapshotAhead, report.LastIndex)
+	}
+	cluster, err := c.resolve(devcluster.Client)
+	if err != nil {
 		return err
 	}
-	if report.Voting > 0 && len(report.Line(identity.Leases).GetSnapshots()) == 0 {
-		return nil
+	source, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: cluster.credentials, Addresses: cluster.cores})
+	if err != nil {
+		return err
 	}
-	return confirm(ctx, "this replaces any table of leases that is published; a lease that it lacks can then be granted a second time", c.Yes)
+	defer source.Close()
+	var others []string
+	for _, line := range report.SnapshotLines() {
+		if name := line.GetApplication(); name != "" && name != identity.Leases {
+			others = append(others, name)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return leaseapi.CheckTable(ctx, source, others, text, c.Index)
 }
 
 // wholeState returns a reader of the file that ends without an error only where the state does.
