@@ -52,7 +52,7 @@ type Grant struct {
 //
 // A Claim without an ID that fails withdraws itself, and so leaves neither a place nor a lease. One with an ID
 // keeps its place for a repeat, but loses it if its turn comes first. Claim waits a moment to tell the table
-// either. Through an outage that goes on in the background.
+// either. Through an outage the withdrawal goes on in the background.
 func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	if strings.HasPrefix(claim.ID, ownIDPrefix) {
 		return Grant{}, fmt.Errorf("%w: ids that start with %q are reserved", ErrInvalid, ownIDPrefix)
@@ -83,9 +83,26 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	case claim.ID == "" && (queued || !rejected):
 		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL, err)
 	case mayBeRepeated(claim.ID) && queued && !errors.Is(err, ErrEnded) && !errors.Is(err, ErrInvalid):
-		c.abandon(request{Op: leave, Name: r.Name, ID: r.ID}, 0, nil)
+		c.leave(ctx, r)
 	}
 	return grant, err
+}
+
+// leave says that a call has ended, so that its place is passed over if its turn comes. It says so only while the cores
+// commit. A word that waited out an outage would come ahead of the caller's repeat, and cost it its place.
+// Without the word, the roll call finds out whether the caller is still there.
+func (c *Client) leave(ctx context.Context, r request) {
+	prompt, cancel := context.WithTimeout(context.WithoutCancel(ctx), delivery)
+	defer cancel()
+	if c.probe(prompt, r.Name) {
+		c.abandon(request{Op: leave, Name: r.Name, ID: r.ID}, 0, nil)
+	}
+}
+
+// probe makes a request that changes nothing, and reports whether it has got a verdict. Format 6 calls it invalid.
+func (c *Client) probe(ctx context.Context, name string) bool {
+	_, err := c.submit(ctx, request{Op: leave, Name: name, ID: ownIDPrefix + "probe"})
+	return err == nil || errors.Is(err, ErrInvalid)
 }
 
 // dateCall returns the replica's Unix time, which by the cores' clocks is no later than now. This machine's clock may be fast.

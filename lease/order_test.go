@@ -295,3 +295,48 @@ func TestAnOutageKeepsThePlaceOfAWaiterWhoRepeatsShortCalls(t *testing.T) {
 		t.Errorf("the first waiter got %v", err)
 	}
 }
+
+// The first waiter's call ends in an outage, while the name is held. The release comes between that and its repeat.
+func TestACallThatEndsInAnOutageKeepsItsPlace(t *testing.T) {
+	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+		held, err := client.Acquire(t.Context(), "route", "ada", time.Hour)
+		if err != nil {
+			t.Fatal(err)
+		}
+		first := lease.Claim{Name: "route", Holder: "first", TTL: time.Hour, ID: "first", Patience: 3 * time.Second}
+		var second sync.WaitGroup
+		defer second.Wait()
+		second.Go(func() {
+			time.Sleep(time.Second)
+			_, _ = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "second", TTL: time.Hour, Patience: time.Minute})
+		})
+		over := time.Now().Add(10 * time.Second)
+		cutOff := lease.NewClient(queueing{s, time.Now().Add(2 * time.Second), over}, &s.table)
+		_, _ = cutOff.Claim(t.Context(), first)
+		time.Sleep(time.Until(over) + time.Millisecond)
+		if err := client.Release(t.Context(), held); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+		if _, err := cutOff.Claim(t.Context(), first); err != nil {
+			t.Errorf("the first waiter got %v", err)
+		}
+	})
+}
+
+// queueing is an outage in which callers can give up. Their requests are committed all the same, once it is over.
+type queueing outage
+
+func (q queueing) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
+	judged := make(chan replica.Result[error], 1)
+	go func() {
+		result, _ := outage(q).SubmitKeyed(context.Background(), key, data)
+		judged <- result
+	}()
+	select {
+	case result := <-judged:
+		return result, nil
+	case <-ctx.Done():
+		return replica.Result[error]{}, tidewater.ErrUnknown
+	}
+}

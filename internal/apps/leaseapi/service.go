@@ -49,7 +49,7 @@ func answer[T any](ctx context.Context, s service, call func(context.Context, *t
 		return nil, unavailable(spell.trouble)
 	}
 	defer spell.table.calls.Done()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, spellKey{}, spell))
 	defer cancel()
 	defer context.AfterFunc(spell.life, cancel)()
 	response, err := call(ctx, spell.table)

@@ -23,7 +23,11 @@ type waiterLine interface {
 	Unanswered() (since time.Duration, open bool)
 }
 
-type waiterKey struct{}
+// waiterKey finds a waiterLine in a call's context, and spellKey the spell in which the call is answered.
+type (
+	waiterKey struct{}
+	spellKey  struct{}
+)
 
 // forWaiter returns the context of a call that may wait in line.
 func forWaiter(ctx context.Context, line waiterLine) context.Context {
@@ -32,9 +36,13 @@ func forWaiter(ctx context.Context, line waiterLine) context.Context {
 }
 
 // forLiveCallers is a replica that holds back the requests of a waiter whose machine is silent.
+// It refuses those of a call that the service has ended itself: that caller has not left the line, and will ask again.
 type forLiveCallers struct{ *replica.Replica[error] }
 
 func (r forLiveCallers) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
+	if spell, ok := ctx.Value(spellKey{}).(*spell); ok && spell.life.Err() != nil {
+		return replica.Result[error]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, context.Cause(spell.life))
+	}
 	for isSilent(ctx) {
 		if err := wake.After(ctx, transport.ProbeEvery/4); err != nil {
 			return replica.Result[error]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
