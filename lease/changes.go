@@ -14,6 +14,8 @@ const keptChanges = 2 * tidewater.RetryWindow
 type change struct {
 	index uint64
 	name  string
+	// id is that of the request, if it had one.
+	id string
 	// lease is what the command left, if it granted one or set its end.
 	lease Lease
 }

@@ -161,25 +161,6 @@ func errIDOf(holder string) error {
 	return fmt.Errorf("%w: %q holds the name under this id; give each attempt its own", ErrInvalid, holder)
 }
 
-// awaitTurn waits until a caller should ask again: to take the name, to answer a roll call, or for a place.
-func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
-	return c.watcher.await(ctx, &watch{name: name, eager: true, when: func(p replica.Progress) time.Time {
-		e := c.table.byName[name]
-		if e == nil {
-			return now(p)
-		}
-		w := e.byID[id]
-		crowded := len(e.Line) > MaxWaiters/2 && e.ID != id
-		switch {
-		case w == nil && !crowded, w != nil && w.Away:
-			return now(p)
-		case e.format7:
-			return e.asksAt(w)
-		}
-		return e.turnOf(id)
-	}})
-}
-
 // Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one. That
 // Claim then fails with [ErrEnded], also if it is made again.
 func (c *Client) Withdraw(ctx context.Context, name, id string) error {

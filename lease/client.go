@@ -139,7 +139,7 @@ func (c *Client) submit(ctx context.Context, r request) (result replica.Result[e
 // an idle stream that is up to 10 s after its end, and a second for a short lease.
 // Given the Lease of a [*HeldError] without a token, it waits while the name is kept.
 func (c *Client) AwaitEnd(ctx context.Context, l Lease) error {
-	return c.watcher.await(ctx, &watch{name: l.Name, when: func(p replica.Progress) time.Time {
+	return c.awaitEvent(ctx, event{name: l.Name, kind: leaseEnd, number: l.Token}, func(p replica.Progress) time.Time {
 		e := c.table.byName[l.Name]
 		inForce := e != nil && c.table.inForceAt(e, p)
 		kept := e != nil && !inForce
@@ -150,15 +150,19 @@ func (c *Client) AwaitEnd(ctx context.Context, l Lease) error {
 			return now(p).Add(1) // the replica has yet to see the grant
 		}
 		return now(p)
-	}})
+	})
 }
 
 // AwaitGrant waits until the replica sees that somebody holds a name.
 func (c *Client) AwaitGrant(ctx context.Context, name string) error {
-	return c.watcher.await(ctx, &watch{name: name, when: func(p replica.Progress) time.Time {
+	return c.awaitEvent(ctx, event{name: name, kind: leaseGrant}, func(p replica.Progress) time.Time {
 		if _, held := c.table.Current(name, p); held {
 			return now(p)
 		}
 		return never
-	}})
+	})
+}
+
+func (c *Client) awaitEvent(ctx context.Context, of event, when func(replica.Progress) time.Time) error {
+	return c.watcher.await(ctx, func() []*watch { return []*watch{{event: of, when: when}} })
 }

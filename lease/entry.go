@@ -15,8 +15,8 @@ type entry struct {
 	// Lease has only a Name while that is free.
 	Lease
 	// ID is that of the request that was granted.
-	ID   string    `json:"id,omitempty"`
-	Line []*waiter `json:"line,omitempty"`
+	ID   string `json:"id,omitempty"`
+	Line row    `json:"line,omitempty"`
 	// Void says that the lease was granted before a restore. It may have expired in the history that was
 	// undone, or been renewed there. So it keeps others out until its end, and gives its holder nothing.
 	Void bool `json:"void,omitempty"`
@@ -28,7 +28,9 @@ type entry struct {
 
 	format7 bool // as its table's
 	byID    map[string]*waiter
-	place   int // in the table's queue
+	rows
+	joined uint64 // counts those who have
+	place  int    // in the table's queue
 }
 
 type waiter struct {
@@ -39,6 +41,8 @@ type waiter struct {
 	// Away says that its call has ended, and is not repeated yet.
 	Away bool `json:"away,omitempty"`
 	waiter6
+
+	number uint64 // rises along the line
 }
 
 func (e *entry) held() bool { return e.Token != 0 }
@@ -97,23 +101,23 @@ func (e *entry) join(w waiter) {
 	if e.byID == nil {
 		e.byID = map[string]*waiter{}
 	}
+	w.number, e.joined = e.joined, e.joined+1
 	e.Line = append(e.Line, &w)
 	e.byID[w.ID] = &w
+	e.file(&w, true)
 }
 
 // dropID takes a caller out of the line, if it is in it.
 func (e *entry) dropID(id string) {
 	if w := e.byID[id]; w != nil {
-		i := slices.Index(e.Line, w)
-		e.drop(i, i+1)
+		e.drop(w)
 	}
 }
 
-func (e *entry) drop(from, to int) {
-	for _, w := range e.Line[from:to] {
-		delete(e.byID, w.ID)
-	}
-	e.Line = slices.Delete(e.Line, from, to)
+func (e *entry) drop(w *waiter) {
+	delete(e.byID, w.ID)
+	e.Line.set(w, false)
+	e.file(w, false)
 }
 
 // clone returns a copy that shares nothing, and works out all that is not stored.

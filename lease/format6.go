@@ -71,7 +71,7 @@ func (t *Table) withdraw6(r request, e *entry, command tidewater.Command) {
 		e.reschedule()
 		t.settle(e)
 	}
-	t.note(change{index: command.Index, name: r.Name})
+	t.note(change{index: command.Index, name: r.Name, id: r.ID})
 }
 
 func (t *Table) acquire6(r request, e *entry, command tidewater.Command) error {
@@ -115,7 +115,7 @@ func (t *Table) queueUp(r request, e *entry, command tidewater.Command) bool {
 		return true
 	}
 	if t.settle(e); moved {
-		t.note(change{index: command.Index, name: r.Name})
+		t.note(change{index: command.Index, name: r.Name, id: r.ID})
 	}
 	return false
 }
@@ -167,7 +167,9 @@ func (e *entry) serve(id string) {
 	if e.Format6 {
 		e.dropID(id)
 	} else {
-		e.drop(0, place+1)
+		for range place + 1 {
+			e.drop(e.Line[0])
+		}
 	}
 	e.reschedule()
 	for _, w := range e.Line {
@@ -218,13 +220,11 @@ func (e *entry) hear(id string) {
 // dismiss takes those out of the line whose notices have run out, and reports whether there were any.
 func (e *entry) dismiss(at time.Time) bool {
 	before := len(e.Line)
-	e.Line = slices.DeleteFunc(e.Line, func(w *waiter) bool {
-		silent := !w.Until.IsZero() && !w.Until.After(at)
-		if silent {
-			delete(e.byID, w.ID)
+	for i := before - 1; i >= 0; i-- {
+		if w := e.Line[i]; !w.Until.IsZero() && !w.Until.After(at) {
+			e.drop(w)
 		}
-		return silent
-	})
+	}
 	if len(e.Line) == before {
 		return false
 	}

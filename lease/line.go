@@ -8,10 +8,7 @@ package lease
 // go together, so any number of dead cost one turn. Time alone begins no roll call and ends none, since the cores may
 // have committed nothing in it: a waiter is silent only if others got through both before and after.
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // callAfter is how long the first waiter has before the others are troubled. It is part of its turn.
 const callAfter = 500 * time.Millisecond
@@ -27,6 +24,7 @@ func (e *entry) ask(r request, at time.Time) (granted bool) {
 	w := e.byID[r.ID]
 	if w != nil {
 		w.Heard = true
+		e.file(w, true)
 	}
 	e.moveUp(at)
 	if len(e.Line) > 0 && e.Line[0] != w {
@@ -41,12 +39,11 @@ func (e *entry) ask(r request, at time.Time) (granted bool) {
 func (e *entry) attend(r request) {
 	if w := e.byID[r.ID]; w != nil {
 		w.Away = false
+		e.file(w, true)
 		return
 	}
-	if len(e.Line) == MaxWaiters {
-		if i := slices.IndexFunc(e.Line, func(w *waiter) bool { return w.Away }); i >= 0 {
-			e.drop(i, i+1)
-		}
+	if len(e.Line) == MaxWaiters && len(e.away) > 0 {
+		e.drop(e.away[0])
 	}
 	if e.hasRoomFor(r.ID) {
 		e.join(waiter{ID: r.ID, TurnMillis: r.TurnMillis})
@@ -65,11 +62,9 @@ func (e *entry) moveUp(at time.Time) {
 	if e.held() {
 		return
 	}
-	gone := 0
-	for gone < len(e.Line) && e.hasMissed(e.Line[gone], at) {
-		gone++
+	for len(e.Line) > 0 && e.hasMissed(e.Line[0], at) {
+		e.drop(e.Line[0])
 	}
-	e.drop(0, gone)
 	switch {
 	case len(e.Line) == 0:
 	case e.Line[0].Heard: // It asked when it was not yet the first, and may have died since.
@@ -85,40 +80,16 @@ func (e *entry) hasMissed(w *waiter, at time.Time) bool {
 
 func (e *entry) beginTurn(at time.Time) {
 	e.Freed, e.Called = at, time.Time{}
-	for _, w := range e.Line {
+	for _, w := range e.heard {
 		w.Heard = false
 	}
+	e.heard, e.answered = nil, nil
 }
 
 // answerBy returns the lease time until which a silent waiter keeps its place, if the roll call has begun or begins on time.
 func (e *entry) answerBy(w *waiter) time.Time {
 	called := latest(e.Called, e.Freed.Add(callAfter))
 	return called.Add(max(time.Duration(w.TurnMillis)*time.Millisecond-callAfter, 0))
-}
-
-// asksAt returns the lease time at which a waiter should ask next, if nothing changes. One without a place is nil.
-func (e *entry) asksAt(w *waiter) time.Time {
-	first := e.firstWhere(isPresent)
-	switch {
-	case w == first:
-		return e.freeFrom()
-	case e.held() || e.Called.IsZero() || w != nil && !w.Heard:
-		return e.freeFrom().Add(callAfter)
-	case w == e.firstWhere(hasAnswered):
-		return e.answerBy(e.Line[0])
-	}
-	return e.answerBy(e.Line[0]).Add(callAfter) // in case that one has died too
-}
-
-func isPresent(w *waiter) bool { return !w.Away }
-
-func hasAnswered(w *waiter) bool { return w.Heard && !w.Away }
-
-func (e *entry) firstWhere(is func(*waiter) bool) *waiter {
-	if i := slices.IndexFunc(e.Line, is); i >= 0 {
-		return e.Line[i]
-	}
-	return nil
 }
 
 // turnState is all that a refused request can change of when the others should ask.
@@ -131,5 +102,5 @@ func (e *entry) turnState() turnState {
 	if e.held() { // A waiter who comes back is ahead of the one that was first, who then asks once in vain.
 		return turnState{}
 	}
-	return turnState{e.firstWhere(isPresent), e.firstWhere(hasAnswered), e.Freed.UnixMicro(), e.Called.UnixMicro()}
+	return turnState{e.present.first(), e.answered.first(), e.Freed.UnixMicro(), e.Called.UnixMicro()}
 }

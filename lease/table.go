@@ -184,7 +184,7 @@ func (t *Table) acquire(r request, e *entry, command tidewater.Command) error {
 	}
 	t.settle(e)
 	if e.turnState() != before {
-		t.note(change{index: command.Index, name: r.Name})
+		t.note(change{index: command.Index, name: r.Name, id: r.ID})
 	}
 	return e.obstacle(e.keptUntil(), command)
 }
@@ -206,7 +206,7 @@ func (t *Table) withdraw(r request, e *entry, command tidewater.Command) error {
 		e.moveUp(command.LeaseTime)
 		t.settle(e)
 	}
-	t.note(change{index: command.Index, name: r.Name})
+	t.note(change{index: command.Index, name: r.Name, id: r.ID})
 	return nil
 }
 
@@ -214,10 +214,12 @@ func (t *Table) leave(r request, e *entry, command tidewater.Command) {
 	if e == nil || !e.mayLeave(r.ID) {
 		return
 	}
-	e.byID[r.ID].Away = true
+	w := e.byID[r.ID]
+	w.Away = true
+	e.file(w, true)
 	e.moveUp(command.LeaseTime)
 	t.settle(e)
-	t.note(change{index: command.Index, name: r.Name})
+	t.note(change{index: command.Index, name: r.Name, id: r.ID})
 }
 
 func (t *Table) release(r request, e *entry, command tidewater.Command) error {
@@ -226,7 +228,7 @@ func (t *Table) release(r request, e *entry, command tidewater.Command) error {
 	}
 	void := e.Void
 	t.vacate(e, leaseTime(command.LeaseTime, command.Time), command.Time)
-	t.note(change{index: command.Index, name: r.Name})
+	t.note(change{index: command.Index, name: r.Name, id: r.ID})
 	if void { // Its holder has stopped, but cannot be told that the lease lasted.
 		return ErrEnded
 	}
@@ -265,7 +267,7 @@ func (t *Table) noteRestores(restores uint64) {
 func (t *Table) prolong(e *entry, r request, command tidewater.Command) {
 	r.setEnd(&e.Lease, command.Time, command.LeaseTime)
 	t.settle(e)
-	t.note(change{index: command.Index, name: r.Name, lease: e.Lease})
+	t.note(change{index: command.Index, name: r.Name, id: r.ID, lease: e.Lease})
 }
 
 // Holds reports whether a token is that of a name's lease, as of the last command applied.
