@@ -83,21 +83,19 @@ type ended struct {
 	Undated endings `json:"undated,omitzero"`
 }
 
+// IsZero is for the JSON encoder.
+func (e ended) IsZero() bool { return e.Dated.IsZero() && e.Undated.IsZero() }
+
 // endings account for each attempt that was ever added: it is in List, or is dated before Horizon.
 type endings struct {
-	// List is sorted.
-	List    []ending `json:"attempts,omitempty"`
-	Horizon int64    `json:"horizon,omitempty"`
+	List    sorted `json:"attempts,omitzero"`
+	Horizon int64  `json:"horizon,omitempty"`
+
+	digests map[uint64]struct{} // of all in List; nil until it is needed
 }
 
-type ending struct {
-	Date   int64  `json:"date,omitempty"`
-	Digest uint64 `json:"id"`
-}
-
-func (a ending) compare(b ending) int {
-	return cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(a.Digest, b.Digest))
-}
+// IsZero is for the JSON encoder.
+func (e endings) IsZero() bool { return e.List.count == 0 && e.Horizon == 0 }
 
 // check refuses a request whose attempt has ended, or is as old as one that is forgotten.
 func (e *ended) check(r request) error {
@@ -105,9 +103,8 @@ func (e *ended) check(r request) error {
 	if one.Date == 0 {
 		return e.checkUndated(one.Digest, r.BeganMillis)
 	}
-	_, found := slices.BinarySearchFunc(e.Dated.List, one, ending.compare)
 	switch {
-	case found:
+	case e.Dated.List.has(one):
 		return errAttemptEnded
 	case one.Date < e.Dated.Horizon:
 		return errTooOld
@@ -127,18 +124,22 @@ func (e *ended) checkUndated(digest, began uint64) error {
 	return nil
 }
 
+// has finds an attempt whose date is not known.
 func (e *endings) has(digest uint64) bool {
-	return slices.ContainsFunc(e.List, func(one ending) bool { return one.Digest == digest })
+	if e.digests == nil {
+		e.digests = make(map[uint64]struct{}, e.List.count)
+		for _, one := range slices.Concat(e.List.runs...) {
+			e.digests[one.Digest] = struct{}{}
+		}
+	}
+	_, found := e.digests[digest]
+	return found
 }
 
 // checkRoom refuses an id from the future, if those have used up their share of the table.
 func (e *ended) checkRoom(id string, wall time.Time) error {
 	date, limit := dateOf(id), wall.Add(maxAhead).UnixMilli()
-	if date <= limit {
-		return nil
-	}
-	timely, _ := slices.BinarySearchFunc(e.Dated.List, ending{Date: limit + 1}, ending.compare)
-	if len(e.Dated.List)-timely < maxEarly {
+	if date <= limit || e.Dated.List.countAfter(limit) < maxEarly {
 		return nil
 	}
 	return fmt.Errorf("%w: the id is dated %s, over a minute ahead of the cores: check the caller's clock",
@@ -159,34 +160,27 @@ func (e *ended) add(name, id string, wall time.Time) {
 }
 
 func (e *endings) add(one ending) {
-	i, found := slices.BinarySearchFunc(e.List, one, ending.compare)
-	if found || one.Date < e.Horizon {
+	if one.Date < e.Horizon || e.List.has(one) {
 		return
 	}
-	e.List = slices.Insert(e.List, i, one)
-	if len(e.List) > MaxEnded {
-		e.forgetBefore(e.List[0].Date + 1)
+	if e.List.insert(one); e.digests != nil {
+		e.digests[one.Digest] = struct{}{}
+	}
+	if e.List.count > MaxEnded {
+		e.forgetBefore(e.List.first().Date + 1)
 	}
 }
 
 func (e *ended) forgetBefore(wall time.Time) { e.Dated.forgetBefore(wall.UnixMilli()) }
 
 func (e *endings) forgetBefore(date int64) {
-	for len(e.List) > 0 && e.List[0].Date < date {
-		e.Horizon = e.List[0].Date + 1
-		e.List = e.List[1:]
-	}
-	if len(e.List) == 0 {
-		e.List = nil
+	for e.List.count > 0 && e.List.first().Date < date {
+		e.Horizon = e.List.first().Date + 1
+		delete(e.digests, e.List.first().Digest)
+		e.List.dropFirst()
 	}
 }
 
-func (e *ended) isSorted() bool {
-	return slices.IsSortedFunc(e.Dated.List, ending.compare) && slices.IsSortedFunc(e.Undated.List, ending.compare)
-}
+func (e *ended) clone() ended { return ended{e.Dated.clone(), e.Undated.clone()} }
 
-func (e *ended) clone() ended {
-	c := *e
-	c.Dated.List, c.Undated.List = slices.Clone(c.Dated.List), slices.Clone(c.Undated.List)
-	return c
-}
+func (e *endings) clone() endings { return endings{List: e.List.clone(), Horizon: e.Horizon} }

@@ -51,9 +51,6 @@ func (t *Table) UnmarshalJSON(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("not a table of leases: %w", err)
 	}
-	if !s.Ended.isSorted() {
-		return errors.New("not a table of leases: its ended attempts are out of order")
-	}
 	loaded := Table{
 		OnExpire: t.OnExpire, tokens: s.tokens, ended: s.Ended, ended6: s.ended6, format7: s.Format7, restores: s.Restores, recent: new(changes),
 	}
