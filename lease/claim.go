@@ -28,7 +28,7 @@ type Claim struct {
 	// The table forgets old attempts, and then refuses every such UUID that is as old. Any other ID is remembered until
 	// [MaxEnded] more have ended. After that a Claim that was under way is still refused, but a new one is a new attempt.
 	ID string
-	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
+	// Patience is how long to wait in line. With 0 the Claim fails as [Client.Acquire] does if the name is
 	// taken, and with [Forever] only the context bounds it.
 	Patience time.Duration
 }
@@ -68,9 +68,16 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	if mayBeRepeated(r.ID) && dateOf(r.ID) == 0 {
 		r.BeganMillis = c.dateCall(ctx)
 	}
+	if claim.Patience > 0 && c.turn() > delivery {
+		// A place keeps the turn that it was first asked with, and the slow verdicts may have been those of outages.
+		c.probe(ctx, r.Name)
+	}
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
 	grant, waited, err := c.takeInTurn(ctx, patient, &r)
+	if c.awaitRollCall(ctx, r.Name, err) {
+		grant, _, err = c.takeInTurn(ctx, patient, &r)
+	}
 	if c.asksLastInFormat6(ctx, claim, r, waited, err) {
 		last := r
 		last.TurnMillis = 0
@@ -116,12 +123,14 @@ func (c *Client) dateCall(ctx context.Context) uint64 {
 	return uint64(max(ms, 1))
 }
 
+// turn returns how long a waiter may need to take its turn: it must learn of that, and get a command through.
+func (c *Client) turn() time.Duration { return min(max(delivery, 2*c.lag.lasting()), maxTurn) }
+
 // takeInTurn also reports whether its patience ended in a wait, and not in a request.
 func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, waited bool, _ error) {
 	for overtaken := false; ; {
 		if patient.Err() == nil {
-			// To take its turn, a caller must learn of it and get a command through.
-			r.TurnMillis = millis(min(max(delivery, 2*c.lag.lasting()), maxTurn))
+			r.TurnMillis = millis(c.turn())
 		}
 		if err := c.checkID(ctx, *r); err != nil {
 			return Grant{}, false, err

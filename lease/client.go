@@ -38,9 +38,15 @@ func NewClient(r Replica, table *Table) *Client {
 	return &Client{replica: r, table: table, watcher: watcher{replica: r, table: table}}
 }
 
-// Acquire takes a name for a time to live, or fails with a [*HeldError].
+// Acquire takes a name for a time to live, or fails with a [*HeldError]. If the name has just
+// come free, it first gives the waiter whose turn it is up to 0.5 s to take it.
 func (c *Client) Acquire(ctx context.Context, name, holder string, ttl time.Duration) (Lease, error) {
-	return c.obtain(ctx, Claim{Name: name, Holder: holder, TTL: ttl}.request())
+	r := Claim{Name: name, Holder: holder, TTL: ttl}.request()
+	l, err := c.obtain(ctx, r)
+	if c.awaitRollCall(ctx, name, err) {
+		return c.obtain(ctx, r)
+	}
+	return l, err
 }
 
 // obtain makes a request, and returns the lease as that has left it.

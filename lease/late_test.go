@@ -142,11 +142,15 @@ func TestAClaimWithAnotherHoldersIDGetsNoLease(t *testing.T) {
 }
 
 func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
-	for rounds, want := range map[int]time.Duration{1: 2 * time.Second, 2: 40 * time.Second} {
+	type slow struct {
+		rounds int
+		still  bool // as bob joins the line
+	}
+	for lag, want := range map[slow]time.Duration{{1, false}: 2 * time.Second, {1, true}: 2 * time.Second, {2, false}: 2 * time.Second, {2, true}: 40 * time.Second} {
 		simulate(t, func(t *testing.T, s *simulated, ada *lease.Client) {
 			bob := lease.NewClient(s, &s.table)
 			s.lag = 20 * time.Second
-			for range rounds {
+			for range lag.rounds {
 				var calls sync.WaitGroup
 				for range 3 {
 					calls.Go(func() { _ = bob.Withdraw(t.Context(), "other", "1") })
@@ -155,15 +159,19 @@ func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
 			}
 			s.lag = 0
 			held, err := ada.Acquire(t.Context(), "route", "ada", time.Hour)
-			time.AfterFunc(time.Second/2, func() { s.refusals.Store(math.MaxInt64) }) // so bob cannot say that his call ends
-			_, _ = bob.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "stays", Patience: time.Second})
+			if lag.still {
+				s.lag = 20 * time.Second
+			}
+			time.AfterFunc(50*time.Second, func() { s.refusals.Store(math.MaxInt64) }) // so bob cannot say that his call ends
+			_, _ = bob.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "stays", Patience: time.Minute})
 			time.Sleep(time.Minute)
+			s.lag = 0
 			s.refusals.Store(0)
 			err = errors.Join(err, ada.Release(t.Context(), held))
 			freed := time.Now()
 			_, claimErr := ada.Claim(t.Context(), lease.Claim{Name: "route", Holder: "carl", TTL: time.Hour, Patience: lease.Forever})
 			if err := errors.Join(err, claimErr); err != nil || time.Since(freed) != want {
-				t.Errorf("after %d slow rounds the next waited %v, want %v: %v", rounds, time.Since(freed), want, err)
+				t.Errorf("after a lag of %+v the next waited %v, want %v: %v", lag, time.Since(freed), want, err)
 			}
 		})
 	}

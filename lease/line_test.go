@@ -2,6 +2,7 @@ package lease_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -159,4 +160,52 @@ func TestLeasesAndLinesOutlastFinalize(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallerWhoAsksAgainWhenItWasToldToGetsTheName(t *testing.T) {
+	for _, patience := range []time.Duration{-1, 0, 100 * time.Millisecond} {
+		for after := time.Duration(0); after < time.Second; after += 150 * time.Millisecond {
+			simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+				ask := func() (err error) {
+					if patience < 0 {
+						_, err = client.Acquire(t.Context(), "route", "carl", time.Hour)
+					} else {
+						_, err = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "carl", TTL: time.Hour, Patience: patience})
+					}
+					return err
+				}
+				held, err := client.Acquire(t.Context(), "route", "ada", time.Hour)
+				s.queueDeadWaiter(1)
+				if err := errors.Join(err, client.Release(t.Context(), held)); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(after)
+				kept, refused := errors.AsType[*lease.HeldError](ask())
+				if !refused {
+					t.Fatal("the name is not kept for the waiter")
+				}
+				time.Sleep(time.Until(kept.Lease.Expires))
+				if err := ask(); err != nil {
+					t.Errorf("with a patience of %v, first %v after the release: %v", patience, after, err)
+				}
+			})
+		}
+	}
+}
+
+func TestACallerWhoDoesNotWaitIsRefusedAsSoonAsTheFirstWaiterHasTheName(t *testing.T) {
+	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+		held, err := client.Acquire(t.Context(), "route", "ada", time.Hour)
+		s.queueDeadWaiter(1)
+		if err := errors.Join(err, client.Release(t.Context(), held)); err != nil {
+			t.Fatal(err)
+		}
+		const takes = 100 * time.Millisecond
+		time.AfterFunc(takes, func() { s.queueDeadWaiter(1) }) // It lives after all.
+		began := time.Now()
+		_, err = client.Acquire(t.Context(), "route", "carl", time.Hour)
+		if _, refused := errors.AsType[*lease.HeldError](err); !refused || time.Since(began) != takes {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
 }

@@ -5,6 +5,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater.example/tidewater/replica"
@@ -28,7 +29,39 @@ func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
 	})
 }
 
-// watchEntry returns a waiter's watch, which is also over once the table has forgotten the name.
+// awaitRollCall reports whether a caller who was refused should ask once more. A refusal early in a turn names a time
+// that holds only if a request begins the roll call when that is due. So this waits until then, or until the turn is over.
+func (c *Client) awaitRollCall(ctx context.Context, name string, refusal error) (due bool) {
+	kept, refused := errors.AsType[*HeldError](refusal)
+	deadline, bounded := ctx.Deadline()
+	if !refused || kept.Lease.Token != 0 || bounded && time.Until(deadline) < callAfter+delivery {
+		return false
+	}
+	var freed time.Time
+	isThatTurn := func(e *entry) bool { return e != nil && !e.held() && e.Freed.Equal(freed) }
+	err := c.replica.Await(ctx, func(replica.Progress) bool {
+		if e := c.table.byName[name]; e != nil && e.format7 && !e.held() && e.Called.IsZero() {
+			freed = e.Freed
+		}
+		return true
+	})
+	if err != nil || freed.IsZero() {
+		return false
+	}
+	overdue := c.watchEntry(event{name: name, kind: firstOverdue, number: micros(freed)}, func(e *entry) time.Time {
+		if isThatTurn(e) {
+			return freed.Add(callAfter)
+		}
+		return atOnce
+	})
+	if c.watcher.await(ctx, func() []*watch { return []*watch{overdue} }) != nil {
+		return false
+	}
+	err = c.replica.Await(ctx, func(replica.Progress) bool { due = isThatTurn(c.table.byName[name]); return true })
+	return due && err == nil
+}
+
+// watchEntry returns a caller's watch, which is also over once the table has forgotten the name.
 func (c *Client) watchEntry(of event, when func(*entry) time.Time) *watch {
 	return &watch{event: of, eager: true, when: func(p replica.Progress) time.Time {
 		if e := c.table.byName[of.name]; e != nil {

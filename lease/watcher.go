@@ -16,7 +16,7 @@ var never = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 type event struct {
 	name string
 	kind eventKind
-	// id is that of the attempt, for ownTurn. number is the token for leaseEnd, and the time of the roll call for rollCallEnd.
+	// id is that of the attempt, for ownTurn. number is the token for leaseEnd, or the time at which a turn or its roll call began.
 	id     string
 	number uint64
 }
@@ -26,11 +26,12 @@ type eventKind int
 const (
 	leaseEnd eventKind = iota
 	leaseGrant
-	// The others are why a waiter should ask again. See turn.go.
+	// The others are why a caller should ask again. See turn.go.
 	ownTurn
 	rollCall
 	rollCallEnd
 	roomInLine
+	firstOverdue
 )
 
 // watch is the wait for an event.
