@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
 
@@ -160,6 +161,23 @@ func TestAFreshIDOfAnyFormIsGranted(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", s.data, got, s.want)
 		}
 		table = reloaded(t, table)
+	}
+}
+
+// The table is loaded with the attempts that end after this one.
+func TestAnAttemptWithoutADateIsNeverGrantedAfterItsEnd(t *testing.T) {
+	ended := full(t, "undated", at(10).UnixMilli(), lease.MaxEnded-1)
+	if err := errors.Join(apply7(ended, 0, withdraw("x")), apply7(ended, 10, withdraw("the last"))); err != nil {
+		t.Fatal(err)
+	}
+	for kind, repeat := range map[string]string{"a new call": waitSince(20, "x"), "a request without began_ms": wait("x")} {
+		var failure error
+		if got := apply7(ended.Clone(), 20, repeat); got == nil {
+			failure = fmt.Errorf("%s is granted", kind)
+		} else if !errors.Is(got, lease.ErrEnded) {
+			t.Errorf("%s gets %v", kind, got)
+		}
+		knownbug.Always(t, "An attempt to get a lease can be granted after its end, if its id is no UUID of version 7", kind+" is granted", failure)
 	}
 }
 

@@ -11,8 +11,27 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/lease"
 )
+
+// onlyInFormat6 expects a failure with a symptom in that format, and none in a later one.
+func onlyInFormat6(t *testing.T, symptom string, failureIn func(format int) error) {
+	t.Helper()
+	knownbug.Always(t, "Until `finalize`, leases keep the faults of format 6", symptom, failureIn(6))
+	if err := failureIn(7); err != nil {
+		t.Error("in format 7:", err)
+	}
+}
+
+// simulateKnownIn6 is onlyInFormat6 for a test with a simulated replica.
+func simulateKnownIn6(t *testing.T, symptom string, test func(*testing.T, *simulated, *lease.Client) error) {
+	t.Helper()
+	onlyInFormat6(t, symptom, func(format int) (failure error) {
+		simulateIn(t, format, func(t *testing.T, s *simulated, client *lease.Client) { failure = test(t, s, client) })
+		return failure
+	})
+}
 
 // The file has commands of formats 5 and 6, with the verdicts, the expiries and the snapshots' sums that v0.5.0 made of them.
 func TestALogOfFormats5And6ReplaysAsBefore(t *testing.T) {

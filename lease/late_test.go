@@ -178,14 +178,15 @@ func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
 }
 
 func TestAWithdrawalIsNeverForgotten(t *testing.T) {
-	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+	simulateKnownIn6(t, "the withdrawn claim ends with a grant", func(t *testing.T, s *simulated, client *lease.Client) error {
 		for i := range 4200 {
 			time.Sleep(time.Hour)
 			s.apply([]byte(`{"lease":"withdraw","name":"route","id":"` + fmt.Sprint(i) + `"}`))
 		}
 		if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"}); !errors.Is(err, lease.ErrEnded) {
-			t.Errorf("the withdrawn claim ended with %v", err)
+			return fmt.Errorf("the withdrawn claim ends with %w", cmp.Or(err, errors.New("a grant")))
 		}
+		return nil
 	})
 }
 
@@ -328,7 +329,5 @@ func TestALateReleaseEndsTheAttemptOfALeaseOfFormat5(t *testing.T) {
 			t.Errorf("after a renewal in format %d: %v", later, err)
 		}
 	}
-	if err := repeatAfterALateRelease(t, false, 7); err != nil {
-		t.Error("without a renewal:", err)
-	}
+	onlyInFormat6(t, "the repeat is not ended, and its verdict is a grant", func(later int) error { return repeatAfterALateRelease(t, false, later) })
 }

@@ -59,15 +59,17 @@ func TestOneOfManyCallersWhoRetryGetsAFreeName(t *testing.T) {
 }
 
 func TestCallsThatEndBeforeTheirWaitsKeepNoNameFromTheNext(t *testing.T) {
-	simulateIn(t, 7, func(t *testing.T, _ *simulated, client *lease.Client) {
+	const starved = "no attempt got the name, which nobody else wants"
+	simulateKnownIn6(t, starved, func(t *testing.T, _ *simulated, client *lease.Client) error {
 		if _, err := client.Acquire(t.Context(), "route", "first", 30*time.Second); err != nil {
 			t.Fatal(err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		if !retryUntil(ctx, client, "job", time.Minute, 2100*time.Millisecond) {
-			t.Error("no attempt got the name, which nobody else wants")
+			return errors.New(starved)
 		}
+		return nil
 	})
 }
 

@@ -12,13 +12,13 @@ import (
 // differs: it is before or after a quarter of the dead waiter's turn.
 func TestAWaiterWhoRepeatsPromptlyKeepsItsPlace(t *testing.T) {
 	const freed, deadTurn, turn, step = 1000, 8000, 40_000, 100
-	winner := func(repeatsAt int) string {
+	winner := func(format, repeatsAt int) string {
 		var table lease.Table
 		var index uint64
 		ask := func(ms int, id string, turn int) bool {
 			index++
 			data := fmt.Appendf(nil, `{"lease":"acquire","name":"a","holder":%q,"id":%[1]q,"ttl_ms":%d,"turn_ms":%d}`, id, freed, turn)
-			return table.Apply(tidewater.Command{Index: index, Time: at(ms), LeaseTime: at(ms), Format: 7, Data: data}) == nil
+			return table.Apply(tidewater.Command{Index: index, Time: at(ms), LeaseTime: at(ms), Format: format, Data: data}) == nil
 		}
 		if !ask(0, "holder", 0) || ask(0, "dead", deadTurn) || ask(0, "job", turn) || ask(0, "late", 2000) {
 			t.Fatal("the line has not formed behind the holder")
@@ -34,10 +34,13 @@ func TestAWaiterWhoRepeatsPromptlyKeepsItsPlace(t *testing.T) {
 		t.Fatalf("with a first repeat after %d ms, nobody got the name", repeatsAt)
 		return ""
 	}
-	if got := winner(3000); got != "job" {
-		t.Errorf("after a slower first repeat, the name went to %q", got)
-	}
-	if got := winner(1500); got != "job" {
-		t.Errorf("the name went to %q", got)
-	}
+	onlyInFormat6(t, `the name went to "late"`, func(format int) error {
+		if got := winner(format, 3000); got != "job" {
+			t.Errorf("in format %d, after a slower first repeat, the name went to %q", format, got)
+		}
+		if got := winner(format, 1500); got != "job" {
+			return fmt.Errorf("the name went to %q", got)
+		}
+		return nil
+	})
 }
