@@ -171,7 +171,7 @@ func TestAFirstTableThatDiffersFromTheGoReplicasIsRefused(t *testing.T) {
 		must(client.SubmitKeyed(s.ctx, lease.Key("dock"), []byte(request)))(t)
 	}
 	source := must(tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: s.credentials(), Addresses: []string{s.receiver.Address()}}))(t)
-	defer source.Close()
+	defer func() { _ = source.Close() }()
 	var last tidewater.Command
 	for command, err := range source.Subscribe(s.ctx, tidewater.From(1)) {
 		equal(t, "the error of reading", err, nil)

@@ -116,7 +116,7 @@ func (c *publishCommand) compareTable(ctx context.Context, report admin.Report, 
 	if err != nil {
 		return err
 	}
-	defer source.Close()
+	defer func() { _ = source.Close() }()
 	var others []string
 	for _, line := range report.SnapshotLines() {
 		if name := line.GetApplication(); name != "" && name != identity.Leases {
