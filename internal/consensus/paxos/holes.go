@@ -1,7 +1,6 @@
 package paxos
 
-// Each core tells the holes of its log in its status. So the statuses say who has a block, and whether anybody has. A core
-// that has yet to meet its own damage is taken to have the block: it is asked, fails to read it, and then tells of a hole too.
+// Each core tells the holes of its log in its status, and fills them from the cores that copies.go names.
 //
 // One cursor fetches all blocks: see transfer.go. Whenever it is not needed at the log's end, it is put on a hole.
 
@@ -77,68 +76,6 @@ func (s *Status) holesAfter(known *Status) record.Holes {
 	return known.Holes.Replace(s.HolesIn, s.Holes)
 }
 
-// offer returns the first run of a hole's blocks that a core says it has. That is empty if there is none.
-func (s *Status) offer(hole record.Hole) (first, next uint64) {
-	first, next = max(hole.First, s.Disk.Base+1), min(hole.Next, s.LastBlock+1)
-	if own, ok := s.Holes.At(first); ok {
-		first = own.Next
-	}
-	if own, ok := s.Holes.In(first, next); ok {
-		next = own.First
-	}
-	return first, next
-}
-
-// offers reports whether a core says that it has some block of a hole.
-func (s *Status) offers(hole record.Hole) bool {
-	first, next := s.offer(hole)
-	return first < next
-}
-
-// offering returns the other cores that do.
-func (v *View) offering(hole record.Hole) Set {
-	return (v.Others() & v.fellows()).Where(func(c record.Core) bool { return v.Peers[c].offers(hole) })
-}
-
-// lacking returns the cores that are known to have no block of a hole.
-func (v *View) lacking(hole record.Hole) Set { return (v.fellows() & v.present()) &^ v.offering(hole) }
-
-// mayFill reports whether any core can be expected to have a block of a hole. One that has
-// long been silent cannot, or a dead core could be neither removed nor replaced.
-func (v *View) mayFill(hole record.Hole) bool {
-	awaited, ok := v.Awaited()
-	return !ok || awaited&^v.lacking(hole) != 0
-}
-
-// rewoundBefore returns the other cores whose logs may keep a block of a hole, and cannot serve it yet.
-// No leap waits for those, since each may have to leap itself.
-func (v *View) rewoundBefore(hole record.Hole) Set {
-	return (v.Others() & v.fellows()).Where(func(c record.Core) bool {
-		p := &v.Peers[c]
-		return max(hole.First, p.LastBlock+1) < min(hole.Next, p.Disk.KeptTo+1)
-	})
-}
-
-// Filling reports whether the log has a hole that another core may fill. The core is then not level, and a lost disk not recovered.
-func (n *Node) Filling() bool {
-	f := &n.filling
-	if f.look != nil {
-		n.setHoles(f.look())
-	}
-	f.doubtful = len(f.holes) > 0 && f.doubts != nil && f.doubts()
-	return f.rebases > 0 || f.doubtful || slices.ContainsFunc(f.holes, func(hole record.Hole) bool {
-		awaited, _ := n.view.Awaited()
-		return n.view.mayFill(hole) || awaited&n.view.rewoundBefore(hole) != 0
-	})
-}
-
-// Lost returns the hole that a block lies in, if all cores are there, and say that they have none of it.
-func (n *Node) Lost(block uint64) (record.Hole, bool) {
-	hole, ok := n.filling.holes.At(block)
-	sayers := n.view.lacking(hole) &^ n.view.rewoundBefore(hole) &^ n.me.Opinion.Gone
-	return hole, ok && !n.filling.doubtful && n.view.Others()&^sayers == 0
-}
-
 // Filled reports that the caller is done with an Effects.Fill, whether it could store that or not.
 func (n *Node) Filled() { n.filling.storing = false }
 
@@ -162,7 +99,7 @@ func (n *Node) fillHoles() {
 		f.failures, f.failed = 0, 0
 	case n.due(f.progressAt, fillPatience<<min(f.failures, mostFillDoublings)):
 		f.failures, f.failed = f.failures+1, f.failed|f.source
-	case !n.Transferring() && n.view.offering(oneBlock(f.next))&f.source != 0:
+	case !n.Transferring() && n.view.copiesOf(oneBlock(f.next)).held&f.source != 0:
 		return
 	}
 	assert.That(!f.storing, "one fill is stored at a time")
@@ -181,7 +118,7 @@ func (n *Node) chooseHole() {
 		return
 	}
 	f.progressAt = n.now
-	sources := func(hole record.Hole) Set { return v.offering(hole) & v.Reachable }
+	sources := func(hole record.Hole) Set { return v.copiesOf(hole).held & v.Reachable }
 	offered := slices.DeleteFunc(slices.Clone(f.holes), func(hole record.Hole) bool { return sources(hole) == 0 })
 	if len(offered) == 0 {
 		return
@@ -196,18 +133,4 @@ func (n *Node) chooseHole() {
 		f.source = Only(source)
 		f.next, f.until = v.Peers[source].offer(hole)
 	}
-}
-
-// mustLeap reports whether no log has this core's next block, and nothing else can bring that
-// back: neither slots in a core's memory, nor the votes of a majority that has yet to cut it.
-func (n *Node) mustLeap() bool {
-	v, lost := &n.view, n.seq.Last().Number+1
-	awaited, _ := v.Awaited()
-	recalling := awaited.Where(func(c record.Core) bool {
-		return v.Peers[c].Dropped <= n.me.Applied && n.me.Applied < v.Peers[c].Applied
-	})
-	behind := (awaited | Only(v.Self)).Where(func(c record.Core) bool {
-		return v.Peers[c].Recovered && v.Peers[c].LastBlock < lost
-	})
-	return !v.mayFill(oneBlock(lost)) && recalling == 0 && !v.majorityIn(behind)
 }

@@ -157,23 +157,3 @@ func TestAHoleWaitsForRoomOnTheDisk(t *testing.T) {
 		}
 	}
 }
-
-func TestNoBlockIsLostThatARewoundLogKeeps(t *testing.T) {
-	s := withBlocks(t, 3)
-	s.loses = func(_ record.Core, m paxos.Message) bool {
-		if status, ok := m.(*paxos.Status); ok && status.From == 0 {
-			status.LastBlock = 1
-		}
-		return false
-	}
-	for _, m := range s.cores[1:] {
-		m.holes = record.Holes{{First: 3, Next: 4}}
-	}
-	for _, end := range []uint64{3, 2} {
-		s.cores[0].SetDisk(paxos.Disk{KeptTo: end})
-		s.talk(s.all()...)
-		if _, lost := s.cores[2].Lost(3); lost != (end < 3) || s.cores[2].Filling() == lost {
-			t.Errorf("with blocks kept up to %d, lost is %v, and filling %v", end, lost, s.cores[2].Filling())
-		}
-	}
-}

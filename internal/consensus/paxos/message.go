@@ -129,6 +129,7 @@ type Disk struct {
 	// Aside has the commands of a log that was set aside for a checkpoint.
 	Aside stream.Indexes
 	// KeptTo is the last block of a log that is rewound, or 0. It serves none after Status.LastBlock until it is past it again.
+	// Only the last release heeds it.
 	KeptTo uint64
 	// Faulty says that reads fail, so the blocks of its holes may be intact.
 	Faulty bool

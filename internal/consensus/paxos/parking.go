@@ -43,6 +43,8 @@ type parking struct {
 	// reading is true from an Effects.Unpark until Unparked. No read begins before readAt.
 	reading bool
 	readAt  time.Duration
+	// unreadable is the last slot whose file could not be used.
+	unreadable uint64
 }
 
 // ripen moves ripeTo on, and reports whether that fills a file.
@@ -106,6 +108,12 @@ func (n *Node) unpark() {
 	}
 }
 
+// parksNext reports whether a file of this core can be expected to bring the next slot to apply.
+func (n *Node) parksNext() bool {
+	next := n.me.Applied + 1
+	return n.gap.Parks(next) && n.gap.unreadable != next && n.inLatestBranch()
+}
+
 // Unparked takes what an Effects.Unpark has asked for. That is zero if it could not be read.
 func (n *Node) Unparked(now time.Duration, parked record.Parked) {
 	n.setTime(now)
@@ -116,7 +124,7 @@ func (n *Node) Unparked(now time.Duration, parked record.Parked) {
 		return // Blocks have come first.
 	}
 	if !ok || !g.Parks(n.me.Applied+1) {
-		g.readAt = now + rereadAfter
+		g.readAt, g.unreadable = now+rereadAfter, n.me.Applied+1
 		return
 	}
 	for _, batch := range parked.Batches {

@@ -51,6 +51,8 @@ type member struct {
 	// unsynced counts the records that wait while the disk hangs.
 	hangs    bool
 	unsynced int
+	// readsHang leaves each request for a parked slot unanswered.
+	readsHang bool
 	// decided holds the number of each request to register, in the order decided.
 	decided []uint64
 	// read is the last round of reads that has ended.
@@ -138,7 +140,7 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 		m.Synced(s.now, m.unsynced)
 		m.unsynced = 0
 	}
-	if effects.Unpark.Slot > 0 {
+	if effects.Unpark.Slot > 0 && !m.readsHang {
 		m.Unparked(s.now, m.parked(effects.Unpark.Slot))
 	}
 	for _, checkpoint := range effects.Checkpoints {

@@ -193,21 +193,6 @@ func (n *Node) checkLastCopies(c record.Core, others Set) error {
 	return nil
 }
 
-// mayAloneFill reports whether some cores lack a block that one which is not silent has, or has only failed to read.
-func (v *View) mayAloneFill(c record.Core, others Set) bool {
-	awaited, _ := v.Awaited()
-	if others &^= Only(c); others == 0 || c != v.Self && !awaited.Has(c) {
-		return false
-	}
-	log := v.Peers[c].Status
-	if log.Disk.Faulty {
-		log.Holes = nil
-	}
-	return slices.ContainsFunc(v.Peers[others.First()].Holes, func(hole record.Hole) bool {
-		return log.offers(hole) && others.Where(func(p record.Core) bool { return v.Peers[p].offers(hole) }) == 0
-	})
-}
-
 // HasNext reports whether a core that is ahead still has the block after this core's last.
 func (v *View) HasNext(c record.Core) bool { return v.Peers[c].Disk.Base <= v.Me().LastBlock }
 
