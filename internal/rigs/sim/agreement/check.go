@@ -30,6 +30,8 @@ type checker struct {
 	spoiled record.Holes
 	// deletedBefore is the furthest trim that was decided.
 	deletedBefore uint64
+	// trimmedAloneBefore is the furthest block before which a core has trimmed its log alone.
+	trimmedAloneBefore uint64
 	// beforeChange is the last index of the last block that may have changed the cores.
 	beforeChange uint64
 
@@ -259,7 +261,8 @@ func (k *checker) logs() {
 			case err == nil:
 				k.block(c.id, b)
 			case !errors.Is(err, store.ErrDamaged) || !c.process.mayLack(n):
-				k.w.fail(Durable, "core %d: %v", c.id, err)
+				k.w.fail(Durable, "core %d, whose log has %d to %d, serves from %d and has the holes %v: %v",
+					c.id, log.First().Number, log.Last().Number, log.Oldest().Number, log.Holes(), err)
 			}
 		}
 	}

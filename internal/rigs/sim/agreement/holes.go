@@ -137,11 +137,12 @@ func (w *world) nowhere(number uint64) bool {
 	})
 }
 
-// mayLack reports whether a block may stay in a hole: a fault has cost a disk that very block,
-// no running core has it, and it is trimmed, or cores trim alone.
+// mayLack reports whether a block may stay in a hole. No running core may have it. Either a fault has cost a disk that
+// very block, and it is trimmed, or cores trim alone. Or this core had yet to fetch it when others trimmed it alone.
 func (p *process) mayLack(number uint64) bool {
 	p.noteSpoiled()
 	_, spoiled := p.w.check.spoiled.At(number)
 	trimmed := number < p.log.Oldest().Number || p.w.options.retentions() == Uneven
-	return spoiled && trimmed && p.w.nowhere(number)
+	_, skipped := p.disk.skipped.At(number)
+	return (spoiled && trimmed || skipped && number < p.w.check.trimmedAloneBefore) && p.w.nowhere(number)
 }

@@ -82,6 +82,7 @@ func (c *core) trimAlone(before uint64) {
 	c.w.tracef("core %d trims before %d", c.id, before)
 	p.do(func() {
 		err := p.log.Trim(before)
+		c.w.check.trimmedAloneBefore = max(c.w.check.trimmedAloneBefore, p.log.Oldest().Number)
 		if !errors.Is(err, store.ErrDamaged) && p.disk.try(err) {
 			p.reportDisk()
 		}
@@ -156,6 +157,10 @@ func (p *process) checkRebases(records []record.Record) {
 			last = r.Header
 		case record.Rebase:
 			p.disk.mayLack = true
+			p.w.tracef("core %d takes a checkpoint of block %d, and is to keep those after %d", p.id, r.Header.Number, r.Gone())
+			if first := max(r.Gone(), last.Number) + 1; first <= r.Header.Number {
+				p.disk.skipped = p.disk.skipped.With(record.Hole{First: first, Next: r.Header.Number + 1})
+			}
 			next, deleted := last.NextIndex(), max(p.w.check.deletedBefore, 1)
 			if next > deleted && (!r.Keep || p.w.options.retentions() != Uneven) {
 				p.w.fail(Durable, "core %d gives up the indexes %d to %d for a checkpoint", p.id, deleted, next-1)

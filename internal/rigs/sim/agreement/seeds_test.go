@@ -116,3 +116,14 @@ func TestASeedReplays(t *testing.T) {
 		}
 	}
 }
+
+// In the first a spare gets a copy of a damaged disk. In the second cores trim alone what another has yet to fetch.
+func TestDamageThatACoreInheritsOrATrimLeavesBreaksNoRule(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, seed := range []uint64{201034, 201761} {
+		if _, err := agreement.Run(agreement.Options{Seed: seed, Gaps: true}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

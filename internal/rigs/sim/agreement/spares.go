@@ -45,7 +45,7 @@ func (w *world) replaceSome() {
 		}
 		if w.chance(0.3) {
 			spare.disk.fs.Replace(dataDir, former.disk.fs.Snapshot(dataDir))
-			spare.disk.mayLack = former.disk.mayLack || former.disk.spoiled
+			spare.disk.mayLack, spare.disk.spoiled, spare.disk.skipped = former.disk.mayLack, former.disk.spoiled, former.disk.skipped
 		}
 		if w.chance(0.5) {
 			w.takeDown(former, w.chance(0.5), w.lasting())
