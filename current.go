@@ -9,7 +9,7 @@ import (
 
 // ReadIndex returns the position after a command that is at least as late as every command acknowledged,
 // to anybody, before the call. It commits nothing, rests on no clock, and takes about one round trip to a majority
-// of the cores, for which it waits as long as ctx lasts. Concurrent calls share their round trips.
+// of the cores, or until the block that is open ends. It waits as long as ctx lasts. Concurrent calls share their round trips.
 //
 // A state that is as far, with the same epoch, is current. After a blackout that takes a new command, which
 // [Reader.ReadPresent] does not.

@@ -33,8 +33,7 @@ type Index struct {
 	Restores  uint64
 }
 
-// IndexAt returns a core's read index. last is its newest block, which the command at the index may be yet to follow.
-// proof is that of its newest block with commands.
+// IndexAt returns a core's read index. last is its newest block, and proof is that of its newest block with commands.
 func IndexAt(index uint64, epoch stream.Epoch, last stream.Header, proof stream.Proof) Index {
 	lineage := history.Lineage{Epoch: epoch, Branch: last.Branch}
 	next := lineage.Present(index+1, last.Format)

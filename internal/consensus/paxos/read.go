@@ -4,6 +4,9 @@ package paxos
 // acknowledges, so the leader's word would not do. A core asks all others for the highest slot that they have
 // accepted, and waits until it has applied what a quorum has answered. Nothing is stored, and time only paces the asking.
 //
+// It also waits until those commands are in a block, and names none of the open one. A command has no epoch before that,
+// since a blackout gives the whole open block to a new branch.
+//
 // # Why it is safe
 //
 // Say that a later slot than the reader has applied was decided before the read began. Then so was the very next
@@ -18,6 +21,8 @@ package paxos
 //
 // x has left the slot out, as beyond all that the leader of a higher ballot has proposed. That leader had learned of
 // every slot that a lower ballot can decide. Without this rule, a deposed leader's last proposals would hold up reads.
+//
+// The same holds with the last slot of the reader's last block in place of what it has applied, since a change of the cores ends its block.
 //
 // A restore or copies of all disks do lose commands. The index is then one of the new history, and comes with its
 // epoch, so that a state from the old one does not pass for current. After a blackout that is known once the branch begins.
@@ -57,8 +62,8 @@ type Accepted struct {
 // ReadIndex ends the reads of all rounds up to one.
 type ReadIndex struct {
 	Round uint64
-	// Index is that of a committed command, or 0. Epoch is what readers know as that command's.
-	Index, Epoch uint64
+	// Index is that of the last command of a block, or 0.
+	Index uint64
 }
 
 // reads is the state of a core's own.
@@ -156,15 +161,19 @@ func (n *Node) endReads() {
 	if !n.me.Recovered || n.awaitsBranch() {
 		return
 	}
+	last := n.seq.Last()
+	index, settled := last.NextIndex()-1, n.me.Applied
+	if n.LastIndex() > index {
+		settled = last.LastSlot
+	}
 	for i := range slices.Backward(n.reads.open) {
 		round := &n.reads.open[i]
 		applied := n.view.All.Where(func(c record.Core) bool {
 			a, peer := round.answers[c], &n.view.Peers[c]
-			return a.run == peer.Run && a.slot <= n.me.Applied && peer.Recovered && n.current(&peer.Status)
+			return a.run == peer.Run && a.slot <= settled && peer.Recovered && n.current(&peer.Status)
 		})
 		if n.members.counted.quorum(applied) {
-			index := n.LastIndex()
-			n.out.Read = ReadIndex{round.number, index, n.me.Epoch.NumberBefore(n.seq.Last().Branch, index+1)}
+			n.out.Read = ReadIndex{round.number, index}
 			n.reads.open = slices.Delete(n.reads.open, 0, i+1)
 			return
 		}

@@ -2,9 +2,11 @@ package paxos_test
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // expectRead has the first of some cores read, while they talk.
@@ -87,4 +89,30 @@ func TestAReadCountsNoFormerMachine(t *testing.T) {
 	s.expect(0, 11)
 	s.cores[4] = former
 	s.expectRead(false, 3, 2, 4)
+}
+
+// A blackout would give that block, and so the read index, another epoch.
+func TestAReadIndexNamesNoCommandOfAnOpenBlock(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(0, s.all()...)
+	s.submit(0, 11)
+	s.talk(s.all()...)
+	s.cores[0].policy.lingers = true
+	s.cores[0].Submit(s.now, stream.AppendEntry(nil, stream.Entry{Client: 1, Seq: 1}))
+	reader := s.cores[1]
+	for reader.LastIndex() == 0 {
+		s.now += time.Millisecond
+		for _, c := range s.all() {
+			s.step(c, s.all()...)
+		}
+	}
+	round := reader.Read()
+	for until := s.now + 2*stream.DeliveryDeadline; reader.read < round && s.now < until; s.now += time.Millisecond {
+		for _, c := range s.all() {
+			s.step(c, s.all()...)
+		}
+	}
+	if sealed := reader.blocks[len(reader.blocks)-1].NextIndex() - 1; reader.readIndex != 1 || sealed != 1 {
+		t.Errorf("the read index is %d, and the blocks end at %d", reader.readIndex, sealed)
+	}
 }

@@ -55,8 +55,8 @@ type member struct {
 	readsHang bool
 	// decided holds the number of each request to register, in the order decided.
 	decided []uint64
-	// read is the last round of reads that has ended.
-	read uint64
+	// read is the last round of reads that has ended, and readIndex its answer.
+	read, readIndex uint64
 	// serves counts the requests for blocks, none of which is answered.
 	serves int
 	// holes are those of its log.
@@ -147,7 +147,9 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 		m.checkpoints = append(m.checkpoints, checkpoint.Header.Number)
 	}
 	m.filled = append(m.filled, effects.Fill...)
-	m.read = max(m.read, effects.Read.Round)
+	if effects.Read.Round > m.read {
+		m.read, m.readIndex = effects.Read.Round, effects.Read.Index
+	}
 	m.serves += len(effects.Serves)
 	for _, outcome := range effects.Outcomes {
 		m.decided = append(m.decided, outcome.Seq)

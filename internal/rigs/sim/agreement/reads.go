@@ -46,6 +46,9 @@ func (p *process) endReads(answer paxos.ReadIndex) {
 			w.fail(CurrentRead, "core %d answers a read of %v with index %d; the stream ended at %d then, and ends at %d\n%s",
 				p.id, r.at, answer.Index, r.least, w.check.highestIndex, w.describe())
 		}
+		if sealed := p.seq.Last().NextIndex() - 1; answer.Index > sealed {
+			w.fail(CurrentRead, "core %d answers a read with index %d, whose epoch is still open; its blocks end at %d", p.id, answer.Index, sealed)
+		}
 		p.reads = p.reads[1:]
 		w.result.Reads++
 	}

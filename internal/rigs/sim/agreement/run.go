@@ -63,7 +63,7 @@ const (
 	ExactlyOnce Rule = "exactly once"
 	// RealTime: a command sent after another's acknowledgment comes after it.
 	RealTime Rule = "real-time order"
-	// CurrentRead: a read index is that of a committed command, and at least every index that was handed out before.
+	// CurrentRead: a read index is that of a command in a block, and at least every index that was handed out before.
 	CurrentRead Rule = "current read"
 	// Durable: a command is committed on a majority's disks, and every majority of good disks holds it from then on.
 	Durable Rule = "durability"
