@@ -183,7 +183,7 @@ func (u *catchUp) votePastGap(v *paxos.View) (pass, ahead bool) {
 // that has just come back hears the others one by one, and would else think that commits need it.
 func leaderLacksQuorum(v *paxos.View) bool {
 	leader, _ := v.Leader()
-	mayBeLevel := v.Me().Opinion.Gone | (v.All &^ v.Behind()).Where(func(c record.Core) bool { return v.Peers[c].Recovered })
+	mayBeLevel := v.Me().Opinion.Gone | v.Ready(v.All)
 	return !v.Quorum(mayBeLevel &^ v.Peers[leader].Opinion.Gone)
 }
 

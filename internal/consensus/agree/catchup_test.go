@@ -287,3 +287,15 @@ func TestTheCursorOfACoreThatVotesPastAGapGivesWay(t *testing.T) {
 		t.Errorf("the window is %d on an empty link, and %d behind gossip's queue", wide, narrow)
 	}
 }
+
+func TestALateCorePassesItsGapBesideHungDisks(t *testing.T) {
+	for hung, want := range map[paxos.Set]bool{0b001: false, 0b011: true} {
+		s := behind(5, west)
+		for c := range hung.All() {
+			s.view.Peers[c].Hung = true
+		}
+		if s.run(ms, nil); s.plan.Pass != want {
+			t.Errorf("with the disks %03b hung, it passes: %v", hung, s.plan.Pass)
+		}
+	}
+}

@@ -257,3 +257,23 @@ func TestALearnerWithoutRoomVotesOnlyIfThatStopsNoCommit(t *testing.T) {
 		}
 	}
 }
+
+// A late core would have to catch up before it could vote for the promotion, or for anything after it.
+func TestNoLearnerIsPromotedWhileTheQuorumNeedsALateCore(t *testing.T) {
+	s := newScript(t, 4)
+	s.cores[0].policy.benched = paxos.Only(3)
+	s.elect(0, 1, 2, 3)
+	list := *s.cores[0].Cores()
+	list.Generation, list.Seats[3].Role = 1, metadata.Learner
+	s.decide(metadata.Reseat{Cores: list})
+	s.cores[1].policy.late, s.cores[2].policy.late = true, true
+	s.talk(s.all()...)
+	s.cores[0].policy.benched = 0
+	for _, want := range []metadata.Role{metadata.Learner, metadata.Voter} {
+		s.talk(s.all()...)
+		if got := s.cores[0].Cores().Seats[3].Role; got != want {
+			t.Fatalf("it is a %s, want a %s", got, want)
+		}
+		s.cores[1].policy.late = false
+	}
+}

@@ -246,15 +246,13 @@ func (n *Node) live() Set { return n.view.inTouch(n.view.All) }
 // level returns those of them that can take over from a member that leaves: they could vote for the next
 // slot without catching up, and have every snapshot, which may else be on the leaving one alone.
 func (n *Node) level() Set {
-	return (n.live() &^ n.view.Behind()).Where(func(c record.Core) bool {
+	return n.view.Ready(n.live()).Where(func(c record.Core) bool {
 		p := &n.view.Peers[c]
 		// A status is a link's delay old, and under load this core may have dropped more slots in that time.
 		keepsUp := p.VotedIn == n.members.applied.Generation
 		return (p.Applied >= n.me.Dropped || keepsUp) && !p.Disk.Fetching
 	})
 }
-
-func (n *Node) gapless(c record.Core) bool { return !n.view.Peers[c].Gapped() }
 
 // reseat has the leader propose the next step towards the roles that are wanted.
 func (n *Node) reseat() {
@@ -301,13 +299,13 @@ func (n *Node) nextStep() metadata.Cores {
 		ready, leaving := n.live(), rolesOf(&next).learners&^n.view.Learners
 		if leaving != 0 {
 			// A status from before its sender heard of the removal tells of no reread, and only a vote shows that its disk works.
-			ready = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].VotedIn >= list.Generation && !n.view.Peers[c].Hung })
+			ready = n.level().Where(func(c record.Core) bool { return n.view.Peers[c].VotedIn >= list.Generation })
 		}
 		if next == list || !rolesOf(&next).quorum(ready) {
 			continue
 		}
-		if !sameMembers(&next, &list) && !n.members.counted.quorum(n.live().Where(n.gapless)) {
-			continue // Commits would wait until a gap has closed.
+		if !sameMembers(&next, &list) && !n.members.counted.quorum(n.view.Ready(n.live())) {
+			continue // No core passes such a change, so commits would wait until a late one has caught up.
 		}
 		if able := n.view.Able(); n.view.Quorum(able) && !rolesOf(&next).quorum(able) {
 			continue
@@ -329,8 +327,8 @@ func (n *Node) nextStep() metadata.Cores {
 // A freeze would begin another, and so void them.
 func (n *Node) removalAwaitsVotes() bool {
 	list := &n.members.applied
-	return leavers(list) != 0 && (n.live()&^n.view.Behind()).Where(func(c record.Core) bool {
-		return n.view.Peers[c].VotedIn < list.Generation && !n.view.Peers[c].Hung
+	return leavers(list) != 0 && n.view.Ready(n.live()).Where(func(c record.Core) bool {
+		return n.view.Peers[c].VotedIn < list.Generation
 	}) != 0
 }
 

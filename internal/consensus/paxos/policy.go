@@ -130,42 +130,6 @@ func (v *View) Quorum(cores Set) bool {
 	return roles{witnesses: v.Witnesses(), covered: v.Covered, aside: v.Aside}.quorum(cores)
 }
 
-// Voters returns the counted cores that are sure, and with which this one can exchange
-// messages, by any route, itself included.
-func (v *View) Voters() Set { return v.inTouch(v.Counted()) }
-
-// Impaired returns the cores whose disks hang or are short of space.
-func (v *View) Impaired() Set {
-	return v.All.Where(func(c record.Core) bool { return v.Peers[c].Hung || v.Peers[c].Disk.Low })
-}
-
-// Behind returns the cores that say that they are catching up. They add no vote until they are level, or have passed their gap.
-func (v *View) Behind() Set {
-	return v.All.Where(func(c record.Core) bool {
-		p := &v.Peers[c]
-		return p.Opinion.Late || p.Opinion.Parent != 0 || p.Gapped()
-	})
-}
-
-// Missed returns the voters that are behind, if there is a quorum with them and none without.
-func (v *View) Missed() Set {
-	voters, behind := v.Voters(), v.Behind()
-	if !v.Quorum(voters) || v.Quorum(voters&^behind) {
-		return 0
-	}
-	return voters & behind
-}
-
-// Able returns the cores that new commits can rest on, learners too: they are sure, in touch and not impaired.
-func (v *View) Able() Set { return v.inTouch(v.All) &^ v.Impaired() }
-
-func (v *View) inTouch(cores Set) Set {
-	return cores.Where(func(c record.Core) bool {
-		p := &v.Peers[c]
-		return p.Recovered && (c == v.Self || !v.Me().Opinion.Gone.Has(c) && !p.Opinion.Gone.Has(v.Self))
-	})
-}
-
 // SampleKind says what was measured.
 type SampleKind uint8
 
