@@ -207,7 +207,7 @@ func (t *Tuner) planCatchUp(v *paxos.View, plan *paxos.Plan, w *ways) {
 	u.judge(v, trip, queue, t.refill.owed)
 	// Prices are left out: they come of pushes, which have stopped.
 	u.choose(v, w, func(c record.Core) time.Duration { return sourceCost(v, c) }, outage+2*(trip+queue))
-	u.missed = v.Missed().Has(v.Self)
+	u.missed = !u.othersCarry(v) && v.Missed().Has(v.Self)
 	plan.Pass, plan.Opinion.Ahead = u.votePastGap(v)
 	u.hostWait = 0
 	if !u.ahead { // or else commits need the link and the processors more

@@ -46,6 +46,9 @@ type catchUp struct {
 	missed bool
 	// ahead says that it votes past a gap, so that they wait for its batches and not for its blocks.
 	ahead bool
+	// decided is the last slot that the leader has applied. flowedAt is when that last rose, or no proposal was open.
+	decided  uint64
+	flowedAt time.Duration
 	// lateAt is when it last was.
 	lateAt time.Duration
 	// unpushedAt is when it last was, and did not vote past a gap.
@@ -177,6 +180,22 @@ func (u *catchUp) votePastGap(v *paxos.View) (pass, ahead bool) {
 		u.window, u.filled = flow.WindowOf(1), false
 	}
 	return pass, ahead
+}
+
+// othersCarry reports whether commits go on without this core, by the votes of others past their gaps. The slower of two
+// would else pass again whenever the faster has decided a slot, and a core has room for only so many gaps.
+func (u *catchUp) othersCarry(v *paxos.View) bool {
+	owner, _ := v.Leader()
+	leader := &v.Peers[owner]
+	if leader.Applied != u.decided || leader.Proposed <= leader.Applied {
+		u.decided, u.flowedAt = leader.Applied, v.Now
+	}
+	others := v.Voters() & v.Others() &^ v.Hung()
+	ahead := others.Where(func(c record.Core) bool {
+		p := &v.Peers[c]
+		return p.Opinion.Ahead && p.Vote.Ballot == leader.Ballot && p.Vote.To+fewSlots >= leader.Applied
+	})
+	return v.Now-u.flowedAt <= outage && v.Quorum((v.Ready(others)|ahead)&^leader.Opinion.Gone)
 }
 
 // leaderLacksQuorum reports whether the cores that the leader hears, and that may be level, are too few. A core

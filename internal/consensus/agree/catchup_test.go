@@ -299,3 +299,29 @@ func TestALateCorePassesItsGapBesideHungDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestALateCorePassesNoGapWhileAnothersVoteCarriesTheCommits(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail   func(*scene)
+		within time.Duration
+	}{
+		"dies":         {func(s *scene) { s.silent, s.view.Peers[3].Opinion.Gone = 0b100011, 0b100011 }, 250 * ms},
+		"stops voting": {func(s *scene) { s.view.Peers[3].Proposed++ }, 510 * ms},
+	} {
+		s := behind(6, west)
+		leader, faster := &s.view.Peers[3], &s.view.Peers[5]
+		s.silent, leader.Opinion.Gone, faster.Opinion.Ahead = 0b011, 0b011, true
+		passes := func(p paxos.Plan) bool { return p.Pass }
+		for range 100 {
+			leader.Applied++
+			leader.Proposed, faster.Passed, faster.Vote = leader.Applied, leader.Applied, paxos.Prefix{Ballot: leader.Ballot, To: leader.Applied}
+			if s.run(20*ms, passes); s.plan.Pass {
+				t.Fatal("it passes a gap that no commit waits for")
+			}
+		}
+		c.fail(s)
+		if s.run(c.within, passes); !s.plan.Pass {
+			t.Errorf("it does not pass when the other %s", name)
+		}
+	}
+}

@@ -27,3 +27,4 @@ No vote is cast or counted by the rule.
 A promotion that is already proposed when a level core dies still waits for a catch-up.
 
 **Tests.** `TestALateCorePassesItsGapBesideHungDisks` and `TestNoLearnerIsPromotedWhileTheQuorumNeedsALateCore` fail without the fix.
+On processes the two pauses are now 2.2 s and none.
