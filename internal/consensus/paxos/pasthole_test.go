@@ -1,6 +1,7 @@
 package paxos_test
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater.example/tidewater/internal/consensus/paxos"
@@ -8,8 +9,21 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Core 2 holds a promise of core 0, whose only block is damaged. A spare replaces that, and the slot moves to a new branch.
 func TestThePromiseOfAReplacedMachineProvesNoVote(t *testing.T) {
+	outlivePromise(t, 3, func(s *script, _ record.Voter) {
+		s.spares[0].Address = "spare"
+		s.bootSpare(0, emptyDisk)
+	})
+}
+
+// The new run hears no promise, so it takes no incarnation that would tell it from the earlier one.
+func TestThePromiseOfAnEarlierRunProvesNoVote(t *testing.T) {
+	outlivePromise(t, 5, func(s *script, voter record.Voter) { s.boot(0, record.State{Voter: voter}) })
+}
+
+// outlivePromise has core 2 hold a promise of core 0, whose only block is damaged. That then loses its disk, and the slot moves to a new branch.
+// Of more than three cores, the others recover without it.
+func outlivePromise(t *testing.T, size int, loseDisk func(*script, record.Voter)) {
 	ballot := record.Ballot{Round: 1, Run: 99}
 	voter := record.Voter{Whole: true, Promised: ballot, Incarnations: record.Incarnations{1, 1, 1}}
 	voted := func(recovered bool) record.State {
@@ -20,13 +34,18 @@ func TestThePromiseOfAReplacedMachineProvesNoVote(t *testing.T) {
 			Batches: []record.Batch{batch}, Accepts: []record.Accept{{Slot: 1, Ballot: ballot, Value: value}},
 		}
 	}
-	s := newScript(t, 3)
+	s := newScript(t, size)
+	voters, needed := append([]record.Core{1}, s.all()[3:]...), size == 3
 	s.boot(0, voted(true))
-	s.boot(1, voted(true))
-	s.elect(0, 1)
+	for _, c := range voters {
+		s.boot(c, voted(true))
+	}
+	s.elect(0, voters...)
 	s.expect(0, 8)
 	s.cores[0].lackFirstBlock(true)
-	s.boot(1, voted(false))
+	for _, c := range voters {
+		s.boot(c, voted(false))
+	}
 	s.boot(2, record.State{Voter: voter})
 	s.loses = func(_ record.Core, m paxos.Message) bool {
 		if status, ok := m.(*paxos.Status); ok && status.From == 0 {
@@ -42,25 +61,24 @@ func TestThePromiseOfAReplacedMachineProvesNoVote(t *testing.T) {
 	s.talk(0, 2)
 	s.expect(2)
 
-	s.spares[0].Address = "spare"
-	s.bootSpare(0, emptyDisk)
+	loseDisk(s, voter)
 	var late *paxos.Status
 	cut := false
 	s.loses = func(to record.Core, m paxos.Message) bool {
 		status, ok := m.(*paxos.Status)
-		if to != 2 || !ok {
+		if !ok || to != 2 && (to != 0 || needed) {
 			return to == 2
 		}
-		if cut = cut || status.Leading; cut {
+		if cut = cut || status.Leading; cut && to == 2 {
 			return true
 		}
-		if status.Promise != nil && status.From == 1 {
+		if status.Promise != nil && status.From == 1 && to == 2 {
 			late = status
 		}
 		if status.Promise != nil { // Only the statuses between those with a promise arrive.
 			plain := *status
 			plain.Promise = nil
-			s.deliver(status.From, 2, &plain)
+			s.deliver(status.From, to, &plain)
 		}
 		return status.Promise != nil
 	}
@@ -68,8 +86,8 @@ func TestThePromiseOfAReplacedMachineProvesNoVote(t *testing.T) {
 		s.talk(s.all()...)
 	}
 	s.expectRecovered(1, true)
-	s.expectRecovered(0, true)
-	s.elect(1, 0, 2)
+	s.expectRecovered(0, needed)
+	s.elect(1, slices.Delete(s.all(), 1, 2)...)
 	s.expect(1, 8)
 	s.expect(2)
 

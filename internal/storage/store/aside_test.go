@@ -51,10 +51,10 @@ func TestALogThatIsSetAsideOutlivesItsCheckpointWhereverThePowerFails(t *testing
 		}
 		r.fs.Kill()
 		r.exportsUpTo("/data", had.First, had.Next)
-		_, err := restoretest.BackupIf(r.fs, "/data", "/backup", restoretest.UnlessDamaged)
+		_, err := restoretest.BackupIf(r.fs, "/data", "/backup", doubting(store.ErrUnproven))
 		r.must(err)
 		r.exportsUpTo("/backup", had.First, had.Next)
-		_, err = restoretest.RestoreIf(r.fs, "/backup", "/restored", identity, restoretest.UnlessDamaged)
+		_, err = restoretest.RestoreIf(r.fs, "/backup", "/restored", identity, doubting(store.ErrUnproven))
 		r.must(err)
 		r.exportsUpTo("/restored", had.First, had.Next)
 

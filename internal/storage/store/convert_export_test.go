@@ -21,3 +21,11 @@ func AsFormat4(files faultfs.Snapshot, patches []stream.Block) faultfs.Snapshot 
 	}
 	return files
 }
+
+// The doubts about the end of a log.
+var ErrUnproven, ErrUnnoted = errUnproven, errUnnoted
+
+// HasNote reports whether a power cut has left the note of how far a folder's log had reached.
+func HasNote(fs *faultfs.Memory, dir string) bool {
+	return folder{fs: fs, dir: dir}.readReached() != reachNote{}
+}

@@ -139,7 +139,11 @@ func TestAReleasedFolderIsConvertedWholeWhereverThePowerFails(t *testing.T) {
 			if end, undecided := errors.AsType[*store.UndecidedError](err); undecided {
 				return append(all, end.Blocks...)
 			}
-			if !errors.Is(err, store.ErrInDoubt) { // Those releases left no proof of the end.
+			doubt := store.ErrUnnoted // Those releases left no proof of the end.
+			if store.HasNote(r.fs, "/data") {
+				doubt = store.ErrUnproven
+			}
+			if !errors.Is(err, store.ErrInDoubt) || !isOnly(err, doubt) {
 				r.must(err)
 			}
 			return all

@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/restore/restoretest"
+	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -51,7 +52,7 @@ func TestTrimPastDamageLeavesASoundLog(t *testing.T) {
 		}
 		r.checkIntact()
 		r.must(r.log.SetBootstrap(epoch70))
-		_, err = restoretest.BackupIf(r.fs, "/refilled", "/second", restoretest.UnlessDamaged)
+		_, err = restoretest.BackupIf(r.fs, "/refilled", "/second", doubting(store.ErrUnproven))
 		r.must(err)
 	})
 }

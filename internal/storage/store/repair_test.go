@@ -118,7 +118,7 @@ func TestPatchOfAnUndoneBlockIsNeverServed(t *testing.T) {
 			r.fs.PowerCut()
 			if r.fs.Replace("/data", old); way == "restore" {
 				r.config.Dir = "/restored"
-				_, err := restoretest.RestoreIf(r.fs, "/data", r.config.Dir, identity, restoretest.UnlessDamaged)
+				_, err := restoretest.RestoreIf(r.fs, "/data", r.config.Dir, identity, doubting(store.ErrUnproven))
 				r.must(err)
 			}
 			r.open()

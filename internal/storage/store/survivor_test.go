@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater.example/tidewater/internal/base/vfs/faultfs"
@@ -18,6 +19,21 @@ import (
 )
 
 func consent(store.Report) error { return nil }
+
+// isOnly reports whether a doubt has one reason, and no other joined to it. A backup keeps only its text.
+func isOnly(doubt, want error) bool {
+	return strings.HasSuffix(doubt.Error(), want.Error()) && !strings.Contains(doubt.Error(), "\n")
+}
+
+// doubting is the consent to a sound log whose end is in doubt for one reason.
+func doubting(want error) func(store.Report) error {
+	return func(r store.Report) error {
+		if r.Err() == nil && !isOnly(r.Doubt, want) {
+			return fmt.Errorf("another doubt than expected: %w", r.Doubt)
+		}
+		return r.Err()
+	}
+}
 
 // restoreDamaged backs up /data and restores that, and opens the result. Neither may go on without consent.
 func (r *rig) restoreDamaged() (store.Report, record.State) {
@@ -190,10 +206,14 @@ func TestARestoreBringsBackTheAcknowledgedCommandsThatAreInNoBlock(t *testing.T)
 		}
 		r.fs.PowerCut()
 
-		made, err := restoretest.BackupIf(r.fs, "/data", "/backup", restoretest.UnlessDamaged)
+		doubt := store.ErrUnproven
+		if !store.HasNote(r.fs, "/data") {
+			doubt = store.ErrUnnoted
+		}
+		made, err := restoretest.BackupIf(r.fs, "/data", "/backup", doubting(doubt))
 		r.must(err)
 		r.config.Dir = "/restored"
-		_, err = restoretest.RestoreIf(r.fs, "/backup", r.config.Dir, identity, restoretest.UnlessDamaged)
+		_, err = restoretest.RestoreIf(r.fs, "/backup", r.config.Dir, identity, doubting(doubt))
 		r.must(err)
 		state, bootstrap := r.open(), r.log.Bootstrap()
 		if made.Last != stored || made.End != state.Last || state.Last.NextIndex() != a.acknowledged+1 {

@@ -25,7 +25,7 @@ func (w *world) unleash() {
 // deal starts the cores, and faults of some kinds.
 func (w *world) deal(kinds []func()) {
 	gap := w.between(100*time.Millisecond, time.Second)
-	if w.shape.latest {
+	if w.shape.latest && !w.options.Harsh {
 		gap *= 2 // A gap opens only while commits go on.
 	}
 	var next func()

@@ -114,6 +114,7 @@ func (w *world) restore() {
 		next.abandonRestore(spared[0], w.backup)
 		spared = spared[1:]
 	}
+	w.result.Rivals = next.result.Rivals
 	w.bringBackOldSide(next, spared)
 	next.awaitEarlierBatches("the restored cores have stopped")
 }
@@ -267,6 +268,26 @@ func (w *world) abandonRestore(c *core, backup faultfs.Snapshot) {
 	c.gone = false
 	c.start()
 	c.gone = true
+	if w.options.Harsh {
+		w.signRival(c.process)
+	}
+}
+
+// signRival has a draft pledge a later history than the cluster's. The other drafts that the authority has met for it are gone.
+func (w *world) signRival(p *process) {
+	own := p.node.Offer(stream.TimeOf(w.drawnAt))
+	var offers []record.Offer
+	for place, hint := range own.Cores {
+		offer := own
+		offer.Place, offer.Name = record.Core(place), hint.Name
+		offer.Founder += uint64(offer.Place ^ own.Place)
+		offers = append(offers, offer)
+	}
+	rival, err := w.operator.past.Next(offers, w.operator.rank)
+	if p.node.Pledge(rival); err != nil || p.node.Bootstrap() != rival {
+		w.fail(NoFailure, "core %d pledges no rival restore: %v", p.id, err)
+	}
+	w.result.Rivals++
 }
 
 // bringBackOldSide starts the machines that the restore has left out, and those whose successors are stopped. Each one

@@ -44,6 +44,8 @@ type Options struct {
 	Retentions     Retentions
 	// Gaps has cores vote past gaps. Otherwise the seed picks whether they do.
 	Gaps bool
+	// Harsh has faults come as often in a run with gaps as in any other, and the authority sign a restore that is abandoned.
+	Harsh bool
 	// Compressed has each batch compressed at a level of its own.
 	Compressed bool
 	// DeclareLost ends each run with a blackout in which disks are declared lost, and get their spares only afterwards.
@@ -115,6 +117,8 @@ type Result struct {
 	Spares, Stopped int
 	// Restores counts the runs that ended with a restore, and Ended the cores of their first histories that heard of it.
 	Restores, Ended int
+	// Rivals counts the abandoned restores that were signed.
+	Rivals int
 	// Generations counts the changes of the cores, and Regions the power cuts with a core set aside.
 	Generations, Regions int
 	// Expiries counts the trims that the retention made, and Fills the runs of blocks that came for holes.

@@ -21,6 +21,7 @@ var (
 	seedCount = flag.Int("seeds", 0, "how many seeds to run; by default 12 for each processor")
 	random    = flag.Bool("random", false, "give every core the random policy")
 	gaps      = flag.Bool("gaps", false, "have cores vote past gaps in every seed, and not in a third")
+	harsh     = flag.Bool("harsh", false, "double the rate of faults in seeds with gaps, and sign the restores that are abandoned")
 	retain    = flag.String("retentions", "", "'none', 'measured' sizes and ages, or also 'uneven' logs; by default the seed picks")
 	trace     = flag.Bool("story", false, "print each fault and each change in a core's standing")
 	failures  = flag.Int64("failures", 5, "stop after this many failures")
@@ -45,7 +46,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(results)) && failed.Load() < *failures; i = next.Add(1) - 1 {
-				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random, Gaps: *gaps, Retentions: agreement.Retentions(*retain)}
+				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random, Gaps: *gaps, Harsh: *harsh, Retentions: agreement.Retentions(*retain)}
 				if *trace {
 					options.Trace = os.Stdout
 				}
@@ -55,8 +56,8 @@ func TestSeeds(t *testing.T) {
 					if breach, _ := errors.AsType[*agreement.RuleError](err); !*safety || breach.Rule != agreement.Progress && breach.Rule != agreement.NoFailure {
 						failed.Add(1)
 					}
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/rigs/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -gaps=%v -retentions=%s -story",
-						options.Seed, err, options.Seed, *random, *gaps, *retain)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/rigs/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -gaps=%v -harsh=%v -retentions=%s -story",
+						options.Seed, err, options.Seed, *random, *gaps, *harsh, *retain)
 				}
 			}
 		})
@@ -88,6 +89,7 @@ func summarize(results []agreement.Result) string {
 		sum.Rollbacks += r.Rollbacks
 		sum.Restores += r.Restores
 		sum.Ended += r.Ended
+		sum.Rivals += r.Rivals
 		sum.Renamed += r.Renamed
 		sum.Spares += r.Spares
 		sum.Stopped += r.Stopped

@@ -22,9 +22,6 @@ import (
 // Anyhow is the restore.Consent that is always given.
 func Anyhow(store.Report) error { return nil }
 
-// UnlessDamaged is the restore.Consent to a log whose end is only in doubt, as after a power cut.
-func UnlessDamaged(r store.Report) error { return r.Err() }
-
 // Backup refuses a log that is damaged.
 func Backup(fs vfs.FS, dir, to string) (store.Report, error) {
 	return BackupIf(fs, dir, to, restore.Refuse)
