@@ -221,12 +221,12 @@ class Reporter:
         self._stub = SubscribeServiceStub(node)
         self._thread = ThreadPoolExecutor(max_workers=1)
         self._last: Future[object] | None = None
-        self.answered = False
-        self.misses_stray = False  # it waits for this process until it hears that its own node has answered
+        self.declared = False  # the worker's own node has said that the cores wait for it
+        self.misses_stray = False  # a standby waits for this process until it hears of that
 
     def _send(self, progress: subscribe_pb2.ReportRequest) -> object:
         response = self._stub.Report(progress, CALL_SECONDS)
-        self.answered, self.misses_stray = True, progress.subscriber.stray
+        self.declared, self.misses_stray = self.declared or not response.undeclared, progress.subscriber.stray
         return response
 
     def report(self, who: subscribe_pb2.Subscriber, keys: Sequence[str], at: Position) -> None:
@@ -258,7 +258,7 @@ class Receivers(Nodes):
 
         def who(node: grpc.Channel) -> subscribe_pb2.Subscriber:
             guest = node is not self._own
-            stray = guest and bool(name) and not reporters[self._own].answered
+            stray = guest and bool(name) and not reporters[self._own].declared
             reporters[node].misses_stray |= stray
             age_ms = int((time.monotonic() - began) * 1000) + 1  # 0 would say nothing
             return subscribe_pb2.Subscriber(
@@ -277,7 +277,6 @@ class Receivers(Nodes):
             try:
                 for response in responses:
                     self.hear()
-                    reporters[node].answered = True
                     # A stale node is cut off or stalled, so another may have more. Once all have stalled,
                     # the cause may be thin lines, on which to leave only starts a large command over.
                     # So each stay is then twice as long as the last.
@@ -292,7 +291,7 @@ class Receivers(Nodes):
                         at = Position(index, response.epoch, response.proof)
                         yield response.commands, at
                     for other, reporter in reporters.items():
-                        if other in (node, self._own) or (reporter.misses_stray and reporters[self._own].answered):
+                        if other in (node, self._own) or (reporter.misses_stray and reporters[self._own].declared):
                             reporter.report(who(other), keys, at)
             except grpc.RpcError as error:
                 if error.code() not in PASSING or (worker and error.code() == grpc.StatusCode.ABORTED):

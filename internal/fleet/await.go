@@ -91,7 +91,7 @@ func (v *View) await(ctx context.Context, t *tally) (*v1.AwaitResponse, error) {
 			return nil, err
 		}
 		restores := v.countRestores()
-		answer, heardAll := t.judge(v.awaited(state), restores, epoch, branch)
+		answer, heardAll := t.judge(awaited(state.Roster), restores, epoch, branch)
 		mayLackDepots := answer.GetApplied() && state.RosterVouched < restores
 		wait := t.answerAfter(answer, heardAll, state.Roster) - time.Since(began)
 		if mayLackDepots {

@@ -5,7 +5,6 @@ package fleet
 import (
 	"context"
 	"maps"
-	"slices"
 	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -38,17 +37,11 @@ func unmark[V any](marked map[string]V) map[string]V {
 	return plain
 }
 
-// awaited returns the roster with the cores' subscriptions unmarked, and without those of cores that have been removed.
-func (v *View) awaited(state metadata.State) metadata.Roster {
-	roster := maps.Clone(state.Roster)
-	for key, m := range state.Roster {
-		core, atCore := strings.CutPrefix(key, corePrefix)
-		seated := func(seat metadata.Seat) bool { return strings.EqualFold(seat.Name, core) }
-		switch {
-		case !atCore || key == allCores:
-		case v.cores.Load().Listed && !slices.ContainsFunc(state.Cores.Seats[:], seated):
-			delete(roster, key)
-		default:
+// awaited returns a roster with the cores' subscriptions unmarked. Those of a removed core count too: they may read on at another.
+func awaited(onRecord metadata.Roster) metadata.Roster {
+	roster := maps.Clone(onRecord)
+	for key, m := range onRecord {
+		if isAtCore(key) && key != allCores {
 			roster[key] = unmarked(m)
 		}
 	}
@@ -79,12 +72,16 @@ func (v *View) answerOwn(ctx context.Context, q *inquiry) {
 func (v *View) recordOwn(ctx context.Context) {
 	board := v.config.Progress
 	for current := false; ctx.Err() == nil; {
-		if !current && len(board.Rolls())+len(v.roster()[corePrefix+v.name].Subscriptions) > 0 {
-			_, err := v.readIndex(ctx) // the metadata of a core that has just started may be old
-			current = err == nil
+		fresh := false
+		if board.HasNewcomer() || (!current && len(v.roster()[corePrefix+v.name].Subscriptions) > 0) {
+			_, err := v.readIndex(ctx) // the metadata of a core that has just started, or is cut off, may be old
+			fresh = err == nil
 		}
-		if current {
+		if current = current || fresh; current {
 			v.followRoster()
+			if fresh {
+				board.SetComplete()
+			}
 			board.SetUninformed(false)
 			_ = v.enrolOwn(ctx) // the next round finds what did not get through
 			v.followRoster()

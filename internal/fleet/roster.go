@@ -115,9 +115,9 @@ func (v *View) record(ctx context.Context) {
 		v.restores, v.resting = restores, time.Now().Before(restUntil)
 		names, attendance := v.unrecorded(roster), v.attendance(roster)
 		missing, crews, complete := v.missingDetails(roster, names), v.unrecordedCrews(roster, names), v.complete(roster)
-		awaited := len(v.inquiries) > 0 && (hasWorker(names) || hasWorker(missing) || hasWorker(crews))
+		wanted := len(v.inquiries) > 0 && (hasWorker(names) || hasWorker(missing) || hasWorker(crews))
 		v.mu.Unlock()
-		if rest := time.Until(restUntil); rest > 0 && !awaited {
+		if rest := time.Until(restUntil); rest > 0 && !wanted {
 			v.awaitNews(ctx, rest)
 			_ = wake.After(ctx, min(time.Until(restUntil), promptEvery))
 			continue

@@ -35,7 +35,7 @@ func (v *View) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*conne
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	answer := &v1.FleetResponse{
-		Roster: v.entries(roster), CoreSubscriptions: coreSubscriptions(v.awaited(state)), MissingCoreSeconds: map[string]float64{},
+		Roster: v.entries(roster), CoreSubscriptions: coreSubscriptions(awaited(roster)), MissingCoreSeconds: map[string]float64{},
 		History: []*v1.LagSample{v.openSample(roster)}, Hour: hour, NowMs: time.Now().UnixMilli(),
 		UnheardSinceRestore: unheardSinceRestore(roster, v.countRestores()),
 	}

@@ -1,6 +1,6 @@
 package fleet
 
-// A stray is declared at the node that serves it, until its own node has answered it: see progress/stray.go.
+// A stray is declared at the node that serves it, until it is known to be declared at its own: see progress/stray.go.
 // It holds up a yes like any worker, and stands in for none of that node's own.
 
 import (

@@ -11,11 +11,11 @@ import (
 const anySubscription = "*"
 
 // Subscriptions returns the workers that a roster declares, by their node's name in lower case.
-func Subscriptions(roster metadata.Roster, cores metadata.Cores, restores uint64) map[string][]string {
+func Subscriptions(roster metadata.Roster, restores uint64) map[string][]string {
 	expected := map[string][]string{}
 	for key, m := range roster {
-		node, atCore := strings.CutPrefix(key, corePrefix)
-		if _, seated := cores.Find(node); m.Generation.Retired() || atCore && !seated {
+		node := strings.TrimPrefix(key, corePrefix)
+		if m.Generation.Retired() {
 			continue
 		}
 		for _, worker := range m.Declared() {
@@ -38,7 +38,7 @@ func unheardSinceRestore(roster metadata.Roster, restores uint64) (receivers []s
 	return receivers
 }
 
-// coreSubscriptions takes what View.awaited returns.
+// coreSubscriptions takes what awaited returns.
 func coreSubscriptions(roster metadata.Roster) (keys []string) {
 	for key, m := range roster {
 		core, atCore := strings.CutPrefix(key, corePrefix)

@@ -58,12 +58,22 @@ func (d *depot) runs() bool {
 	return false
 }
 
+// isCrowded reports whether a process of the depot may have a worker for which it has no room.
+func (d *depot) isCrowded() bool {
+	for _, w := range d.processes {
+		if w.GetCrowded() {
+			return true
+		}
+	}
+	return false
+}
+
 // shows reports whether the depot's words show it to have a worker, beside the name's generation on record. d may be nil.
 func (d *depot) shows(onRecord metadata.Generation) bool {
 	switch {
 	case d == nil:
 		return false
-	case d.runs() || d.hasOnlyStrays() || (onRecord.Expected() && len(d.processes) > 0): // the last for one that has moved into the zone
+	case d.runs() || d.hasOnlyStrays() || d.isCrowded() || (onRecord.Expected() && len(d.processes) > 0): // the last for one that has moved into the zone
 		return true
 	}
 	return d.subscribed != nil && (!onRecord.Retired() || d.subscribed.GetUnrecorded())

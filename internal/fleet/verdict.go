@@ -47,6 +47,8 @@ func verdict(m metadata.Member, name string, index uint64, s *v1.Standing, undon
 		return reasonDiverged
 	case shared:
 		return reasonShared
+	case s.GetCrowded():
+		return reasonCrowded
 	case !reached && s.GetPresent() && !s.GetGone():
 		return reasonBehind
 	case !reached && len(declared) == 0 && s.GetNextIndex() == 0:

@@ -1227,6 +1227,8 @@ type Standing struct {
 	Unlisted bool `protobuf:"varint,14,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// As in WorkerKeys, for the worker without an id. Empty if it has not said.
 	Keys []string `protobuf:"bytes,25,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Whether the receiver has had no room for a worker that may be of this name, whether or not that still runs.
+	Crowded bool `protobuf:"varint,26,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1338,6 +1340,13 @@ func (x *Standing) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Standing) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 func (x *Standing) GetReceiver() string {
@@ -1510,7 +1519,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tprocesses\x18\x02 \x01(\rR\tprocessesJ\x04\b\x03\x10\x04\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x92\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xac\x04\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
@@ -1522,7 +1531,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tprocesses\x18\f \x01(\rR\tprocesses\x12\x1c\n" +
 	"\tanonymous\x18\r \x01(\bR\tanonymous\x12\x1a\n" +
 	"\bunlisted\x18\x0e \x01(\bR\bunlisted\x12\x12\n" +
-	"\x04keys\x18\x19 \x03(\tR\x04keys\x12\x1a\n" +
+	"\x04keys\x18\x19 \x03(\tR\x04keys\x12\x18\n" +
+	"\acrowded\x18\x1a \x01(\bR\acrowded\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +

@@ -667,8 +667,8 @@ type Subscriber struct {
 	AgeMs uint64 `protobuf:"varint,7,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
-	// Set by a guest until its own node has answered it. Await and a retention then wait for it here, also after it has
-	// ended, until it makes a call here with guest and without this.
+	// Set by a guest until its own node has answered a Report without undeclared. Await and a retention then wait for it
+	// here, also after it has ended, until it makes a call here with guest and without this.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
 	// For a worker without an id that asks for all keys, and applies only some: the prefixes of those.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
@@ -846,7 +846,9 @@ func (x *ReportRequest) GetLast() bool {
 }
 
 type ReportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by a worker's own node while it does not know that the cores wait for the worker. It may be cut off, or have no room.
+	Undeclared    bool `protobuf:"varint,1,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +881,13 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReportResponse) GetUndeclared() bool {
+	if x != nil {
+		return x.Undeclared
+	}
+	return false
 }
 
 type NewestSnapshotRequest struct {
@@ -1629,8 +1638,11 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\tR\x04keys\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"\x10\n" +
-	"\x0eReportResponse\"9\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"0\n" +
+	"\x0eReportResponse\x12\x1e\n" +
+	"\n" +
+	"undeclared\x18\x01 \x01(\bR\n" +
+	"undeclared\"9\n" +
 	"\x15NewestSnapshotRequest\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x94\x01\n" +
 	"\x16NewestSnapshotResponse\x122\n" +

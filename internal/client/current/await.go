@@ -95,6 +95,8 @@ func (e *StragglersError) Error() string {
 
 // remedies has the reasons that waiting may not end.
 var remedies = []struct{ reason, text string }{
+	{"silent", "the node does not report. If it has gone for good, as a removed core has, " +
+		"give its workers another first address, and then run tidewater retire NODE/NAME"},
 	{"absent", "the subscription has never run there: start it, excuse the depot with tidewater retire DEPOT/NAME, " +
 		"or await only declared workers (--declared)"},
 	{"unattended", "a worker is missing: start it, or retire it. tidewater status --fleet names it"},

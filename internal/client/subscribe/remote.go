@@ -206,7 +206,6 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if !c.call.Receive() {
 		return nil, cmp.Or(c.watch.checkRevoked(), c.cause(c.call.Err())) // a revoked node's last word counts for nothing
 	}
-	c.reporter.answeredBy(c.node)
 	res := c.call.Msg()
 	if _, err := c.Credentials.AddRevocations(res.GetRevocations()); err != nil {
 		return nil, err

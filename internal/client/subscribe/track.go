@@ -15,6 +15,13 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+const (
+	// promptRest is the least time between two reports to the preferred node.
+	promptRest = stream.DeliveryDeadline / 25
+	// declaringTakes allows for the roster's rest between two changes, and for the poll that tells a node of them.
+	declaringTakes = 2 * stream.DeliveryDeadline
+)
+
 // tracker hears how a subscription gets on, as a progress.Reader does.
 type tracker interface {
 	Waiting()
@@ -109,8 +116,8 @@ type reporter struct {
 	next  progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
-	// heard says that the preferred node has answered at all.
-	heard atomic.Bool
+	// declared says that the preferred node has told it that the cores wait for it there.
+	declared atomic.Bool
 	// strayAt has the places of the nodes that take it for a stray, and miss it until they are told otherwise.
 	strayAt sync.Map
 	// moved is raised when next has.
@@ -157,11 +164,10 @@ func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes
 
 // reportPromptly also tells the preferred node of each move, since somebody may await it.
 func (r *reporter) reportPromptly(ctx context.Context) {
-	const rest = stream.DeliveryDeadline / 25
-	for wake.After(ctx, rest) == nil {
+	for wake.After(ctx, promptRest) == nil {
 		select {
 		case <-r.moved:
-		case <-time.After(progress.ReportEvery - rest):
+		case <-time.After(progress.ReportEvery - promptRest):
 		case <-ctx.Done():
 			return
 		}
@@ -169,33 +175,35 @@ func (r *reporter) reportPromptly(ctx context.Context) {
 	}
 }
 
-func (r *reporter) report(ctx context.Context, place int) {
+func (r *reporter) report(ctx context.Context, place int) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	next, who := r.next.Load(), r.at(place)
-	_, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
+	res, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
 		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next.Index, Epoch: next.Epoch, Keys: r.keys, Last: r.closed}))
 	r.heed(place, err) // Of any other failure of a node, the subscription itself tells.
 	if err == nil && place == 0 {
 		r.told = next
-		r.heard.Store(true)
+		r.declared.CompareAndSwap(false, !res.Msg.GetUndeclared())
 	}
 	if err == nil && !who.GetStray() {
 		r.strayAt.Delete(place)
 	}
+	return err == nil
 }
 
-// answeredBy notes that a node serves the subscription. r may be nil.
-func (r *reporter) answeredBy(place int) {
-	if r != nil && place == 0 {
-		r.heard.Store(true)
+// isStray reports whether some node takes it for one, and is right.
+func (r *reporter) isStray() bool {
+	for range r.strayAt.Range {
+		return !r.declared.Load()
 	}
+	return false
 }
 
 // owesWord reports whether a node takes it for a stray, which it is no longer.
 func (r *reporter) owesWord(place int) bool {
 	_, taken := r.strayAt.Load(place)
-	return taken && r.heard.Load()
+	return taken && r.declared.Load()
 }
 
 // heed ends the subscription if a node's error says that it is replaced. Only its own node can know that. r may be nil.
@@ -209,7 +217,7 @@ func (r *reporter) heed(place int, err error) (replaced bool) {
 
 // at returns what to say of itself at a node.
 func (r *reporter) at(place int) *v1.Subscriber {
-	stray := r.who.Name != "" && place > 0 && !r.heard.Load()
+	stray := r.who.Name != "" && place > 0 && !r.declared.Load()
 	if stray {
 		r.strayAt.Store(place, true)
 	}
@@ -249,7 +257,10 @@ func (r *reporter) Close() {
 	}
 	// Somebody may await its last commands, and the preferred node may have no call whose end it would see.
 	r.closed = true
-	r.reportLast(0)
+	// A stray that has just reached that node waits to be declared there, which spares an operator its retirement.
+	for until := time.Now().Add(declaringTakes); r.reportLast(0) && r.isStray() && time.Now().Before(until); {
+		_ = wake.After(r.remote.Life, promptRest) // the next report tells of that end
+	}
 	for place := range r.followed {
 		if r.owesWord(place) {
 			r.tasks.Go(func() { r.reportLast(place) })
@@ -258,8 +269,8 @@ func (r *reporter) Close() {
 	r.tasks.Wait()
 }
 
-func (r *reporter) reportLast(place int) {
+func (r *reporter) reportLast(place int) (answered bool) {
 	ctx, cancel := context.WithTimeout(r.remote.Life, stream.DeliveryDeadline)
 	defer cancel()
-	r.report(ctx, place)
+	return r.report(ctx, place)
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -44,7 +43,7 @@ type Subscriber struct {
 	Age time.Duration
 	// Guest is set for a worker of another node, which is not missed here.
 	Guest bool
-	// Unheard is set for a guest until that node has answered it, and so can have declared it. It is a stray: see stray.go.
+	// Unheard is set for a guest until that node has told it that it is declared. It is a stray: see stray.go.
 	Unheard bool
 	// Holder is the name in the credentials of a subscriber in another process.
 	Holder string
@@ -97,13 +96,18 @@ type Board struct {
 	started time.Time
 	// claimed and changed are as in Claimed and Changed.
 	claimed, changed wake.Signal
-	complete         atomic.Bool
 
 	mu      sync.Mutex // guards all below, the readers and the workers
 	readers map[Subscriber]*Reader
 	// workers has them by name and id, and listed is how many of them are.
 	workers map[string]map[string]*worker
 	listed  int
+	// queued is how many wait for room, and overrun says that further ones may have been dropped: see queue.go.
+	queued  int
+	overrun bool
+	// complete is as in SetComplete, which was last called at completeAt. newcomerAt is the latest start of a worker's process.
+	complete               bool
+	completeAt, newcomerAt time.Duration
 	// heardGuests is as in noteHeard.
 	heardGuests map[string]struct{}
 	// uninformed is as in SetUninformed.
@@ -203,6 +207,9 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	if who.isWorker() {
+		b.newcomerAt = max(b.newcomerAt, r.startedAt)
+	}
 	b.readers[who.process()] = r
 	return r, nil
 }
@@ -269,13 +276,7 @@ func (b *Board) Report(who Subscriber, next Position, last bool, prefixes ...str
 // mayBeginWithReport reports whether a process that has made no call is put on the board, as one that reads at a standby is.
 func (b *Board) mayBeginWithReport(who Subscriber, last bool) bool {
 	w := b.workers[who.Name][who.Worker]
-	switch {
-	case !who.isWorker():
-		return false
-	case w == nil:
-		return b.listed < MaxWorkers
-	}
-	return !last || len(w.processes) == 0 // One that has ended replaces nobody.
+	return who.isWorker() && (w == nil || !last || len(w.processes) == 0) // One that has ended replaces nobody.
 }
 
 // Beyond returns how many commands exist after an index, and for how long the first has been known.
@@ -315,7 +316,7 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	s.LagSeconds = known.Silence.Seconds()
-	byKey, crowded := map[string]*v1.Progress{}, false
+	byKey := map[string]*v1.Progress{}
 	show := func(key string, p *v1.Progress) {
 		p.Name = key
 		byKey[key] = combine(byKey[key], p)
@@ -338,30 +339,30 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	for name := range b.workers {
 		for _, w := range b.workersOf(now, name) {
 			key := w.key()
-			if !w.listed && b.listed >= MaxWorkers {
-				key, crowded = "", true
+			if w.queued || (!w.listed && b.listed >= MaxWorkers) {
+				key = queuedKey
 			}
-			doubted := b.uninformed
+			doubted, placed := b.uninformed, false
 			for r := range w.ownProcesses {
 				showReader(key, r)
-				doubted = doubted || r.isAmbiguous(now) || w.lacksKeys(r)
+				doubted, placed = doubted || r.isAmbiguous(now) || w.lacksKeys(r), true
 			}
-			if key == "" {
-				continue
-			}
-			if byKey[key] == nil {
+			if !placed {
 				show(key, b.judgeAbsent(now, w))
 				s.LagSeconds = max(s.LagSeconds, byKey[key].GetLagSeconds())
 			}
-			byKey[key].Guest, byKey[key].Short = !w.listed, w.Shared()
+			byKey[key].Guest, byKey[key].Short = !w.listed, byKey[key].GetShort() || w.Shared()
 			if doubted {
 				byKey[key].NeededIndex = new(uint64(0))
 			}
 		}
 	}
+	if b.overrun {
+		show(queuedKey, &v1.Progress{Guest: true, Cause: health.Application})
+	}
 	s.Progress = slices.SortedFunc(maps.Values(byKey), worstFirst)
-	if crowded {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("there are over %d workers, so some are not declared: retire those that have gone", MaxWorkers))
+	if byKey[queuedKey] != nil {
+		s.Warnings = append(s.Warnings, b.crowdWarning())
 	}
 }
 
@@ -373,6 +374,7 @@ func combine(one, other *v1.Progress) *v1.Progress {
 	oldest := cmp.Or(min(one.GetReadsFormat(), other.GetReadsFormat()), one.GetReadsFormat(), other.GetReadsFormat())
 	subscribers := one.GetSubscribers() + other.GetSubscribers()
 	worse := slices.MinFunc([]*v1.Progress{one, other}, worstFirst)
+	worse.Short, worse.NeededIndex = one.GetShort() || other.GetShort(), cmp.Or(one.NeededIndex, other.NeededIndex)
 	worse.Subscribers, worse.ReadsFormat = subscribers, oldest
 	slower := slices.MinFunc([]*v1.Progress{worse, one, other}, func(a, b *v1.Progress) int { return cmp.Compare(a.GetNextIndex(), b.GetNextIndex()) })
 	if worse.GetName() != "" && !health.Undone(worse) { // The retention goes by a worker's place.

@@ -268,7 +268,7 @@ func TestNamesPastTheLimitStillCount(t *testing.T) {
 		extra := Subscriber{Name: "extra", Instance: 7}
 		r.open(extra, Position{Index: 1})
 		r.report(extra, Position{Index: 301})
-		r.want(health.Lagging, "", 30*time.Second, 300, health.Application)
+		r.want(health.Lagging, queuedKey, 30*time.Second, 300, health.Application)
 		if s := r.status(0); len(s.GetProgress()) != MaxWorkers+1 || len(s.GetWarnings()) != 1 {
 			t.Errorf("%d entries, and the warnings %q", len(s.GetProgress()), s.GetWarnings())
 		}

@@ -18,7 +18,7 @@ type Roll struct {
 	// Holder is the name in its credentials, folded, if Held says that it is known.
 	Holder string
 	Held   bool
-	// Released says of a stray that its own node has answered it, so that the roster should retire it here.
+	// Released says of a stray that it is declared at its own node, so that the roster should retire it here.
 	Released bool
 }
 
@@ -30,12 +30,16 @@ func (r Roll) IsNew() bool { return r.Generation == 0 && r.Processes > 0 }
 
 // Rolls returns those of the listed workers, by NAME or NAME/ID.
 func (b *Board) Rolls() map[string]Roll {
+	return b.rolls(func(w *worker) bool { return w.listed })
+}
+
+func (b *Board) rolls(wanted func(*worker) bool) map[string]Roll {
 	b.lock()
 	defer b.mu.Unlock()
-	rolls := make(map[string]Roll, b.listed)
+	rolls := map[string]Roll{}
 	for _, workers := range b.workers {
 		for _, w := range workers {
-			if w.listed {
+			if wanted(w) {
 				rolls[w.key()] = w.Roll
 			}
 		}
@@ -56,7 +60,7 @@ func (b *Board) Recall(key string, roll Roll) {
 	}
 	name, id, _ := strings.Cut(key, "/")
 	w := b.worker(now, name, id)
-	if !w.list() {
+	if !w.listOrQueue() {
 		w.sweep(now)
 		return
 	}
@@ -113,11 +117,39 @@ func (b *Board) Claimed() <-chan struct{} { return b.claimed }
 // Changed wakes one goroutine at any change of Rolls.
 func (b *Board) Changed() <-chan struct{} { return b.changed }
 
-// SetComplete says that the board has been told of every worker that is declared at its node.
-func (b *Board) SetComplete() { b.complete.Store(true) }
+// SetComplete says that the board has just been told of every worker that is declared or retired at its node.
+func (b *Board) SetComplete() {
+	now := b.lock()
+	defer b.mu.Unlock()
+	b.complete, b.completeAt = true, now
+}
 
 // Complete reports whether Rolls lacks no worker, from now on.
-func (b *Board) Complete() bool { return b.complete.Load() }
+func (b *Board) Complete() bool {
+	b.lock()
+	defer b.mu.Unlock()
+	return b.complete
+}
+
+// HasNewcomer reports whether a worker's process has begun since the last SetComplete.
+func (b *Board) HasNewcomer() bool {
+	b.lock()
+	defer b.mu.Unlock()
+	return b.listed > 0 && (!b.complete || b.newcomerAt > b.completeAt)
+}
+
+// Undeclared reports whether a subscriber is a worker here, for which the cores may not wait. What the roster
+// had before its process began does not tell: the worker may have been retired while the node was cut off.
+func (b *Board) Undeclared(who Subscriber) bool {
+	now := b.lock()
+	defer b.mu.Unlock()
+	startedAt := now - who.Age
+	if r := b.readers[who.process()]; r != nil {
+		startedAt = r.startedAt
+	}
+	w := b.workers[who.Name][who.Worker]
+	return who.isWorker() && (w == nil || w.Generation == 0 || !b.complete || b.completeAt < startedAt)
+}
 
 // SetUninformed says whether the board has yet to be told what the roster has. It then claims no place for its workers.
 func (b *Board) SetUninformed(uninformed bool) {

@@ -17,9 +17,10 @@ func (b *Board) Standing(name string) *v1.Standing {
 		gone bool
 	}
 	var places []place
-	s := &v1.Standing{Holders: map[string]string{}}
+	s := &v1.Standing{Holders: map[string]string{}, Crowded: b.overrun}
 	for _, w := range b.workersOf(now, name) {
 		s.Processes, s.Unlisted = max(s.GetProcesses(), w.Processes, 1), s.GetUnlisted() || !w.listed
+		s.Crowded = s.GetCrowded() || w.queued
 		if w.Held {
 			s.Holders[w.id] = w.Holder
 		}

@@ -1,8 +1,8 @@
 package progress
 
-// A stray is a guest that its own node has never answered, so that no node may know of it. The node that serves it
-// has it declared as a worker, under an id of that one process. It releases the stray only on its word that its own
-// node has answered. One that ends before that is missed here until an operator retires it.
+// A stray is a guest that is not known to be declared at its own node. The node that serves it has it declared as
+// a worker, under an id of that one process. It releases the stray only on its word that its own node has told it
+// otherwise. One that ends before that is missed here until an operator retires it.
 
 import (
 	"fmt"
@@ -23,7 +23,7 @@ func (who Subscriber) strayID() string {
 	return fmt.Sprintf("%s%016x", metadata.StrayMark, sum.Sum64())
 }
 
-// release takes a guest's word that its own node has answered it.
+// release takes a guest's word that it is declared at its own node.
 func (b *Board) release(now time.Duration, who Subscriber) {
 	if who.Name == "" || !who.Guest || who.Unheard {
 		return
@@ -64,6 +64,9 @@ func (w *worker) release(now time.Duration) {
 	}
 	clear(w.processes)
 	w.Released = true
+	if w.Generation == 0 {
+		w.leaveQueue()
+	}
 	w.sweep(now)
 	w.board.announce()
 }

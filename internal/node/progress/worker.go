@@ -39,9 +39,9 @@ type worker struct {
 	Roll
 	board    *Board
 	name, id string
-	// listed says that the node misses it, and asks the cores to declare it. One that is
-	// not has found no room or was just retired, and is kept only while a process runs.
-	listed bool
+	// listed says that the node misses it, and asks the cores to declare it. queued says that it waits for room to be listed.
+	// One that is neither, as just after a retirement, is kept only while a process runs.
+	listed, queued bool
 	// since is when it came on the board, and firstIndex the node's next index then.
 	since      time.Duration
 	firstIndex uint64
@@ -159,7 +159,7 @@ func (w *worker) dropOneBetweenCalls() {
 
 // hear takes a sign of life of one of its processes. w may be nil.
 func (w *worker) hear(now time.Duration, r *Reader) {
-	if w == nil || !w.list() {
+	if w == nil || !w.listOrQueue() {
 		return
 	}
 	if !w.Held {
@@ -210,6 +210,7 @@ func (w *worker) share() {
 // list has the node miss the worker from now on, and reports whether there is room for that.
 func (w *worker) list() bool {
 	if b := w.board; !w.listed && b.listed < MaxWorkers {
+		w.leaveQueue()
 		w.listed = true
 		b.listed++
 		b.changed.Raise()
@@ -223,6 +224,7 @@ func (w *worker) retire(now time.Duration) {
 		w.board.listed--
 		w.board.changed.Raise()
 	}
+	w.leaveQueue()
 	w.Roll, w.listed, w.newest = Roll{}, false, nil
 	w.keys, w.declaredKeys = nil, nil
 	for r := range w.processes {
@@ -231,8 +233,11 @@ func (w *worker) retire(now time.Duration) {
 	w.sweep(now)
 }
 
-// sweep drops the processes that have ended. A listed worker keeps its last, for its position.
+// sweep drops the processes that have ended. A worker that is missed keeps its last, for its position.
 func (w *worker) sweep(now time.Duration) {
+	if w.queued && w.list() {
+		w.board.announce()
+	}
 	for r := range w.processes {
 		if r.isInside() && r.open > 0 && !r.noted { // It makes no further call, and its life is certain.
 			w.hear(now, r)
@@ -249,12 +254,12 @@ func (w *worker) sweep(now time.Duration) {
 		}
 	}
 	for r := range w.processes {
-		if !r.runs(now) && (r != last || running > 0 || !w.listed) {
+		if !r.runs(now) && (r != last || running > 0 || !w.isMissed()) {
 			w.board.drop(r)
 		}
 	}
 	assert.That(w.id == "" || !w.Held || running <= 1, "a worker with an id has one process at a time")
-	if names := w.board.workers; !w.listed && len(w.processes) == 0 {
+	if names := w.board.workers; !w.isMissed() && len(w.processes) == 0 {
 		delete(names[w.name], w.id)
 		if len(names[w.name]) == 0 {
 			delete(names, w.name)

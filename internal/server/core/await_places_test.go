@@ -78,7 +78,7 @@ func TestAGuestKeepsItsPlaceAtItsOwnDepot(t *testing.T) {
 	})
 }
 
-func TestAwaitWaitsForNoRemovedCore(t *testing.T) {
+func TestAwaitWaitsForTheWorkerOfARemovedCoreUntilItIsRetired(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3)
 		name := c.cores[2].Status().GetName()
@@ -91,6 +91,8 @@ func TestAwaitWaitsForNoRemovedCore(t *testing.T) {
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(1, ""), "[{"+name+" silent 0}]")
 		c.remove(2)
+		c.wantAwait(client, arrival(1, ""), "[{"+name+" silent 0}]")
+		c.retire(name + "/dispatch")
 		c.wantAwait(client, arrival(1, ""), "yes at 1")
 	})
 }

@@ -40,26 +40,34 @@ func (s *seeds) loadNames(receiver string, board *progress.Board) {
 }
 
 // keepNames saves those of a board as soon as they change, until the context ends.
-func (s *seeds) keepNames(ctx context.Context, receiver string, saved map[string]progress.Roll, board *progress.Board) {
+func (s *seeds) keepNames(ctx context.Context, receiver string, saved string, board *progress.Board) {
 	for last := false; !last; {
 		select {
 		case <-board.Changed():
 		case <-ctx.Done():
 			last = true
 		}
-		rolls := board.Rolls()
-		if maps.Equal(rolls, saved) {
+		lines := nameLines(board)
+		if lines == saved {
 			continue
 		}
-		saved = rolls
-		text := receiverLabel + identity.FoldName(receiver)
-		for _, name := range slices.Sorted(maps.Keys(rolls)) {
-			roll := rolls[name]
-			text += fmt.Sprintf("\n"+nameLine, name, roll.Processes, roll.Generation, roll.Held, roll.Holder, roll.Released)
-		}
+		saved = lines
 		s.mu.Lock()
-		s.save(namesFile, []byte(text+clusterLabel+s.cluster+"\n"))
+		s.save(namesFile, []byte(receiverLabel+identity.FoldName(receiver)+lines+clusterLabel+s.cluster+"\n"))
 		s.mu.Unlock()
 		s.awaitSaved(ctx) // so that a burst of changes takes two writes
 	}
+}
+
+// nameLines has the queued workers last, so that the listed ones keep their places.
+func nameLines(board *progress.Board) string {
+	var lines strings.Builder
+	queued := board.Queued() // first, since one may be listed meanwhile
+	for _, rolls := range []map[string]progress.Roll{board.Rolls(), queued} {
+		for _, name := range slices.Sorted(maps.Keys(rolls)) {
+			roll := rolls[name]
+			fmt.Fprintf(&lines, "\n"+nameLine, name, roll.Processes, roll.Generation, roll.Held, roll.Holder, roll.Released)
+		}
+	}
+	return lines.String()
 }

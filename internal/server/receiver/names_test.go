@@ -21,7 +21,7 @@ func saveTwoWorkers(s *seeds, names ...string) {
 	}
 	ended, end := context.WithCancel(context.Background())
 	end()
-	s.keepNames(ended, "depot", nil, board)
+	s.keepNames(ended, "depot", "", board)
 	s.awaitSaved(context.Background())
 }
 

@@ -117,7 +117,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known.learnHistory(n.Credentials()) // The relay may have met a node already.
 	tell()
 	known.loadNames(n.Name(), r.Progress())
-	names := r.Progress().Rolls()
+	names := nameLines(r.Progress())
 	reporter = fleet.StartReporter(n, toCores, known.all(), r.Progress(), func(cores []string) {
 		if known.learn(cores) {
 			tell()

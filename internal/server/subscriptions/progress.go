@@ -67,7 +67,7 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 	if undated != nil {
 		h.date(ctx, undated, who.Holder, next.Index)
 	}
-	return connect.NewResponse(&v1.ReportResponse{}), nil
+	return connect.NewResponse(&v1.ReportResponse{Undeclared: h.Progress.Undeclared(who)}), nil
 }
 
 // date looks up the block of a command that is older than the node's process. After a failure, the next report tries again.
