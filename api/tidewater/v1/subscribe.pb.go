@@ -662,8 +662,8 @@ type Subscriber struct {
 	Worker string `protobuf:"bytes,6,opt,name=worker,proto3" json:"worker,omitempty"`
 	// Tells apart processes: a random number that each draws at its start.
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
-	// How long ago the process drew its instance. Without it, a node that has restarted takes the process of a worker
-	// that calls last for the later one.
+	// How long ago the process drew its instance. Without it, a node that has restarted without a data folder takes the
+	// process of a worker that calls last for the later one.
 	AgeMs uint64 `protobuf:"varint,7,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`

@@ -65,6 +65,25 @@ func TestAPollerThatPausesGetsABlockThatOutlastsItsCalls(t *testing.T) {
 	})
 }
 
+func TestAPollerThatTellsItsAgeGoesOnWithOneSubscription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		depot := &thinDepot{fetch: 8 * time.Second}
+		api, began := serveThin(t, depot), time.Now()
+		for range 4 {
+			who := &v1.Subscriber{Name: "gates", Worker: "north", Instance: 7, AgeMs: uint64(time.Since(began).Milliseconds()) + 1}
+			request := &v1.ReadRequest{FromIndex: 5, Epoch: 20, Proof: history.Proof{Proof: numbered(4).Proof()}.Text(), Subscriber: who}
+			if len(readPage(t, api, request).GetCommands()) > 0 {
+				return
+			}
+			if depot.open.Load() > 1 {
+				t.Errorf("it keeps %d cursors", depot.open.Load())
+			}
+			time.Sleep(5 * time.Second)
+		}
+		t.Error("it gets no command")
+	})
+}
+
 func TestAnEmptyPageMovesAPositionIntoARestoredEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &rewritten{checks: true, now: 9}

@@ -26,3 +26,6 @@ func (s *Session) Unanswered() (since time.Duration, open bool) {
 	}
 	return 0, !s.wire.ended.Load()
 }
+
+// Ended reports whether the connection has been closed.
+func (s *Session) Ended() bool { return s.wire.ended.Load() }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -49,13 +50,20 @@ type Subscriber struct {
 	Holder string
 	// ReadsFormat is the latest that it reads, if it is in another process and decodes blocks itself.
 	ReadsFormat uint32
+	// Line is the connection of a call from another process.
+	Line Line
+}
+
+// Line is a connection, which belongs to one process and ends with it.
+type Line interface {
+	Ended() bool
 }
 
 func (who Subscriber) isWorker() bool { return who.Name != "" && !who.Guest }
 
 // process returns what stays the same from call to call.
 func (who Subscriber) process() Subscriber {
-	who.Unheard, who.Age = false, 0
+	who.Unheard, who.Age, who.Line = false, 0, nil
 	return who
 }
 
@@ -181,6 +189,9 @@ func (b *Board) Open(who Subscriber, next Position, prefixes ...string) (*Reader
 	r.open++
 	r.keys = keys
 	if r.picksInstance() {
+		if who.Worker == "" {
+			r.trail.changeLine(now, who, r.applied.Load(), next)
+		}
 		r.trail.begin(now, next, r.open)
 		r.heedTrail()
 	}
@@ -342,18 +353,27 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 			if w.queued || (!w.listed && b.listed >= MaxWorkers) {
 				key = queuedKey
 			}
-			doubted, placed := b.uninformed, false
+			needed, placed := uint64(math.MaxUint64), false
+			if b.uninformed {
+				needed = 0
+			}
 			for r := range w.ownProcesses {
 				showReader(key, r)
-				doubted, placed = doubted || r.isAmbiguous(now) || w.lacksKeys(r), true
+				at := r.applied.Load()
+				if lowest := r.trail.lowest(now, at); lowest.Index < at.Index {
+					needed = min(needed, lowest.Index)
+				}
+				if placed = true; r.isAmbiguous(now) || w.lacksKeys(r) {
+					needed = 0
+				}
 			}
 			if !placed {
 				show(key, b.judgeAbsent(now, w))
 				s.LagSeconds = max(s.LagSeconds, byKey[key].GetLagSeconds())
 			}
 			byKey[key].Guest, byKey[key].Short = !w.listed, byKey[key].GetShort() || w.Shared()
-			if doubted {
-				byKey[key].NeededIndex = new(uint64(0))
+			if needed < math.MaxUint64 {
+				byKey[key].NeededIndex = lower(byKey[key].NeededIndex, &needed)
 			}
 		}
 	}
@@ -374,13 +394,21 @@ func combine(one, other *v1.Progress) *v1.Progress {
 	oldest := cmp.Or(min(one.GetReadsFormat(), other.GetReadsFormat()), one.GetReadsFormat(), other.GetReadsFormat())
 	subscribers := one.GetSubscribers() + other.GetSubscribers()
 	worse := slices.MinFunc([]*v1.Progress{one, other}, worstFirst)
-	worse.Short, worse.NeededIndex = one.GetShort() || other.GetShort(), cmp.Or(one.NeededIndex, other.NeededIndex)
+	worse.Short, worse.NeededIndex = one.GetShort() || other.GetShort(), lower(one.NeededIndex, other.NeededIndex)
 	worse.Subscribers, worse.ReadsFormat = subscribers, oldest
 	slower := slices.MinFunc([]*v1.Progress{worse, one, other}, func(a, b *v1.Progress) int { return cmp.Compare(a.GetNextIndex(), b.GetNextIndex()) })
 	if worse.GetName() != "" && !health.Undone(worse) { // The retention goes by a worker's place.
 		worse.NextIndex, worse.Epoch, worse.LagCommands, worse.LagSeconds = slower.GetNextIndex(), slower.GetEpoch(), slower.GetLagCommands(), slower.GetLagSeconds()
 	}
 	return worse
+}
+
+// lower takes nil for no bound.
+func lower(a, b *uint64) *uint64 {
+	if a == nil || (b != nil && *b < *a) {
+		return b
+	}
+	return a
 }
 
 // judgeAbsent describes a worker that has not been here since the node's start, and so has no position.

@@ -22,12 +22,13 @@ func (w *worker) compareKeys(r *Reader) {
 		w.share()
 	}
 	w.keys, w.declaredKeys = r.keys, declarable(w.Holder, r.keys)
-	w.board.claimed.Raise()
+	w.board.announce()
 }
 
 // lacksKeys reports whether a process has told keys that leave out some of the worker's.
 func (w *worker) lacksKeys(r *Reader) bool {
-	return r.keys != nil && !slices.Equal(r.keys, w.keys) && !metadata.PostsOf("", w.keys).FilledBy(r.keys)
+	return r.keys != nil && !slices.Equal(r.keys, w.keys) && !metadata.PostsOf("", w.keys).FilledBy(r.keys) &&
+		!slices.Equal(declarable(w.Holder, r.keys), w.keys) // After a restart, that may be all that it knows of them.
 }
 
 // fewestPrefixes returns, in order, those that begin with no other. The empty one stands for all keys.

@@ -118,12 +118,13 @@ func (r *Reader) hear(now time.Duration, next Position) {
 func (r *Reader) Replaced() context.Context { return r.replaced }
 
 // Answered says that a caller who still waits gets a page that ends before an index, or 0 for a piece of a snapshot.
-func (r *Reader) Answered(end uint64) {
-	r.board.lock()
+// commandsEnd is the index after the page's last command, or 0 if it has none.
+func (r *Reader) Answered(end, commandsEnd uint64) {
+	now := r.board.lock()
 	defer r.board.mu.Unlock()
 	r.answered = true
 	if r.who.Worker == "" {
-		r.trail.page(end)
+		r.trail.page(now, end, commandsEnd)
 	}
 }
 
@@ -205,6 +206,21 @@ func (r *Reader) present(now time.Duration) bool {
 
 // runs is present, but for one that is known to have ended.
 func (r *Reader) runs(now time.Duration) bool { return r.open > 0 || (r.present(now) && !r.left) }
+
+// lingers reports whether it is a worker's process without an id that may be stuck in its last page:
+// its connection is open, and no successor has called on that.
+func (r *Reader) lingers() bool {
+	line := r.trail.line
+	if !r.noted || !r.answered || r.left || line == nil || line.Ended() {
+		return false
+	}
+	for other := range r.worker.processes {
+		if other != r && other.trail.line == line && other.cameAt >= r.cameAt {
+			return false
+		}
+	}
+	return true
+}
 
 // showsLife is runs, but for one that has stopped reporting. Its call outlasts a machine that was switched off.
 func (r *Reader) showsLife(now time.Duration) bool {

@@ -21,7 +21,7 @@ func (b *Board) Standing(name string) *v1.Standing {
 	for _, w := range b.workersOf(now, name) {
 		s.Processes, s.Unlisted = max(s.GetProcesses(), w.Processes, 1), s.GetUnlisted() || !w.listed
 		s.Crowded = s.GetCrowded() || w.queued
-		if w.Held {
+		if w.Held && !w.queued { // An answer has no room for those either.
 			s.Holders[w.id] = w.Holder
 		}
 		if w.id == "" {

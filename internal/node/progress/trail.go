@@ -2,8 +2,8 @@ package progress
 
 // An instance stands for one process, but a program that is not in Go picks its own, and two may have copied the same.
 // Their calls then look like those of one process that tries again. So whatever may be a second process holds the
-// position back for as long as it may run, and the worker is shared only once no single process can explain the calls.
-// Journal 5200 shows that no rule can do more.
+// position back for as long as it may run. The worker is shared once no single process can explain the calls, or
+// a page is asked for again on another connection while its first caller may be applying it. See journal 5200 and 9203.
 
 import (
 	"slices"
@@ -26,7 +26,13 @@ type trail struct {
 	repeats []repeat
 	// overlapUntil is MissedAfter past the last start of a call beside another. That has kept happening since overlapFrom.
 	overlapFrom, overlapUntil time.Duration
-	// two says that no single process makes such calls.
+	// line is that of the last call, and keepsLine says that it carried the one before too.
+	line      Line
+	keepsLine bool
+	// commandsEnd is the index after the last command of that call's page, which went out at pagedAt. It is 0 without any.
+	commandsEnd uint64
+	pagedAt     time.Duration
+	// two says that the calls are taken for those of two processes.
 	two bool
 }
 
@@ -34,6 +40,22 @@ type trail struct {
 type repeat struct {
 	Position
 	since time.Duration
+}
+
+// changeLine comes before begin. It takes who calls, and the positions of the last call and this one.
+func (t *trail) changeLine(now time.Duration, who Subscriber, was, at Position) {
+	moved := t.line != nil && t.line != who.Line
+	// A process that keeps its connection has ended or given up its page, if that connection has.
+	mayApply := moved && t.commandsEnd > 0 && now-t.pagedAt < MissedAfter && !(t.keepsLine && t.line.Ended())
+	t.line, t.keepsLine = who.Line, t.line == who.Line
+	switch {
+	case !mayApply:
+	case at.Index <= was.Index, who.Instance == 0 && at.Index < t.commandsEnd:
+		t.two = true
+	case who.Instance == 0: // Nothing says that this is the caller who got that page.
+		t.hold(now, was)
+	}
+	t.commandsEnd = 0
 }
 
 // begin takes the start of a call, and how many are open with it.
@@ -53,14 +75,17 @@ func (t *trail) begin(now time.Duration, at Position, open int) {
 	t.overlapUntil = now + MissedAfter
 }
 
-// page takes the index after a page of commands, or 0 for a piece of a snapshot.
-func (t *trail) page(end uint64) {
-	t.pageEnd, t.furthest = end, max(t.furthest, end)
+// page takes the index after a page, or 0 for a piece of a snapshot, and that after its last command, or 0.
+func (t *trail) page(now time.Duration, end, commandsEnd uint64) {
+	t.pageEnd, t.furthest, t.commandsEnd, t.pagedAt = end, max(t.furthest, end), commandsEnd, now
 }
 
 // report takes a reported position, the one before it, and how many calls are open.
 func (t *trail) report(now time.Duration, was, at Position, open int) {
 	t.pageEnd = 0
+	if at.Index >= t.commandsEnd {
+		t.commandsEnd = 0
+	}
 	if at.Index < was.Index {
 		t.hold(now, at)
 		t.two = t.two || (open > 1 && now >= t.overlapUntil)

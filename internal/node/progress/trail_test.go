@@ -16,7 +16,7 @@ var copied = Subscriber{Name: "app", Holder: "ada", Instance: 7}
 func (r *rig) readPage(from, commands uint64) uint64 {
 	call := r.open(copied, Position{Index: from, Epoch: 1})
 	call.Handed(block(from + commands - 1))
-	call.Answered(from + commands)
+	call.Answered(from+commands, from+commands)
 	call.Close()
 	return from + commands
 }

@@ -54,6 +54,8 @@ type worker struct {
 	keys, declaredKeys []string
 	// replaced has the instances that a later one has ended, the oldest first.
 	replaced []uint64
+	// latest is the instance of the last process under its id, or 0. That may have been before the node's start.
+	latest uint64
 }
 
 // worker returns the record of one, which may be new.
@@ -116,7 +118,7 @@ func (w *worker) admit(now time.Duration, r *Reader) error {
 	}
 	if w.id != "" {
 		r.replaced, r.replace = context.WithCancel(context.Background())
-		w.endEarlier(identity.FoldName(r.who.Holder))
+		w.endEarlier(r)
 	}
 	w.processes[r], r.worker = struct{}{}, w
 	return nil
@@ -137,14 +139,29 @@ func (w *worker) hasLater(now time.Duration, than *Reader) bool {
 	return false
 }
 
-// endEarlier ends the process that has some credentials. Nobody can end one that has others.
-func (w *worker) endEarlier(holder string) {
+// endEarlier ends the process that has the credentials of a later one. Nobody can end one that has others.
+func (w *worker) endEarlier(later *Reader) {
 	for r := range w.processes {
-		if identity.FoldName(r.who.Holder) == holder {
+		if identity.FoldName(r.who.Holder) == identity.FoldName(later.who.Holder) {
 			r.replace()
 			w.board.drop(r)
-			w.replaced = append(w.replaced[max(len(w.replaced)+1-maxReplaced, 0):], r.who.Instance)
+			w.refuse(r.who.Instance)
 		}
+	}
+	if !w.owns(later) || later.who.Guest || later.isInside() || later.who.Instance == w.latest {
+		return
+	}
+	// The last one from before the node's start is the earlier, unless an age can yet show otherwise.
+	if w.latest != 0 && later.who.Age == 0 {
+		w.refuse(w.latest)
+	}
+	w.latest = later.who.Instance
+	w.board.changed.Raise()
+}
+
+func (w *worker) refuse(instance uint64) {
+	if !slices.Contains(w.replaced, instance) {
+		w.replaced = append(w.replaced[max(len(w.replaced)+1-maxReplaced, 0):], instance)
 	}
 }
 
@@ -242,6 +259,9 @@ func (w *worker) sweep(now time.Duration) {
 		if r.isInside() && r.open > 0 && !r.noted { // It makes no further call, and its life is certain.
 			w.hear(now, r)
 		}
+		if !w.Shared() && r != w.newest && r.lingers() && w.showsSharing(now, r) {
+			w.share()
+		}
 	}
 	var last *Reader
 	running := 0
@@ -254,7 +274,7 @@ func (w *worker) sweep(now time.Duration) {
 		}
 	}
 	for r := range w.processes {
-		if !r.runs(now) && (r != last || running > 0 || !w.isMissed()) {
+		if !r.runs(now) && (r != last || running > 0 || !w.isMissed()) && (w.Shared() || !r.lingers()) {
 			w.board.drop(r)
 		}
 	}

@@ -112,7 +112,7 @@ func TestAPageThatGoesToAnEndedProcessSharesNothing(t *testing.T) {
 		take(first, 1)
 		take(r.open(Subscriber{Name: "app", Holder: "ada", Instance: 2}, Position{Index: 1}), 1)
 		time.Sleep(2 * time.Second) // A proxy keeps the call open.
-		first.Answered(2)
+		first.Answered(2, 2)
 		first.Close()
 		if roll := r.Rolls()["app"]; roll.Shared() {
 			t.Errorf("the roll is %+v", roll)

@@ -92,7 +92,9 @@ func TestAwaitTellsALoneWorkerFromTwoThatLookAlike(t *testing.T) {
 				time.Sleep(enrolment)
 				c.submit(client, 1, 10)
 				soon := arrival(1, "")
-				soon.Timeout = 250 * time.Millisecond
+				if !m.redials { // Without an instance, each connection may be another process's.
+					soon.Timeout = 250 * time.Millisecond
+				}
 				c.wantAwait(client, soon, "yes at 1")
 
 				second := c.startWorker(depot, m)

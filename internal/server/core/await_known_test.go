@@ -36,17 +36,17 @@ func TestAwaitMissesAWorkerWithoutAnIDAfterOneOfTheSameKeys(t *testing.T) {
 	})
 }
 
-// The calls are those of TestAwaitCountsAWorkerThatAsksForAPageAgainOnce, which needs a yes.
-func TestAwaitMissesAWorkerThatDiesInItsFirstPageUnderAnothersInstance(t *testing.T) {
+// The calls are those of TestAwaitMissesAWorkerThatDiesInItsFirstPageUnderAnothersInstance, which needs a no.
+func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)
 		client, depot := c.dial(), c.startDepot("depot", "")
 		c.submit(client, 1, 10)
 		time.Sleep(enrolment)
 		c.readAs(7, depot, 1)
-		c.startWorker(depot, manner{instance: 7})
+		c.startWorker(depot, manner{instance: 7}) // It tries again at once, on a new connection.
 		time.Sleep(enrolment)
-		knownbug.Always(t, "`await` can take two workers without ids for one",
-			"index 1 is said to be applied at all 1 depots", c.wrongYes(client, 1))
+		_, err := client.Await(c.ctx, arrival(1, ""))
+		knownbug.Always(t, "`await` can take one worker without an id for two", `index 1 is not applied at 1 of 1 depots: depot. "shared" means *`, err)
 	})
 }

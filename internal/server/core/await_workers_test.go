@@ -23,18 +23,27 @@ import (
 	"tidewater.example/tidewater/internal/server/core/coretest"
 )
 
-// readAs makes one call in JSON, on a connection of its own.
-func (c *cluster) readAs(instance uint64, depot *tidewater.Receiver, next uint64) {
-	c.t.Helper()
+// connectAs returns how to call Read in JSON, on one connection.
+func (c *cluster) connectAs(instance uint64, depot *tidewater.Receiver) (read func(next uint64), hangUp func()) {
 	life, hangUp := context.WithCancel(c.ctx)
-	defer hangUp()
 	worker := transport.HTTPClientUntil(life, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Receiver)
 	service := tidewaterv1connect.NewSubscribeServiceClient(worker, "https://"+depot.Addr(), connect.WithProtoJSON())
-	_, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{
-		Subscriber: &v1.Subscriber{Name: "dispatch", Instance: instance},
-		FromIndex:  next, Epoch: c.cores[0].Status().GetEpoch(),
-	}))
-	c.must(err)
+	return func(next uint64) {
+		c.t.Helper()
+		_, err := service.Read(c.ctx, connect.NewRequest(&v1.ReadRequest{
+			Subscriber: &v1.Subscriber{Name: "dispatch", Instance: instance},
+			FromIndex:  next, Epoch: c.cores[0].Status().GetEpoch(),
+		}))
+		c.must(err)
+	}, hangUp
+}
+
+// readAs makes one call, on a connection of its own.
+func (c *cluster) readAs(instance uint64, depot *tidewater.Receiver, next uint64) {
+	c.t.Helper()
+	read, hangUp := c.connectAs(instance, depot)
+	defer hangUp()
+	read(next)
 }
 
 func TestAwaitCountsADepotThatHasNeverRunTheNameUntilItIsExcused(t *testing.T) {
@@ -334,19 +343,6 @@ func TestADepotWithoutRoomForAWorkerPreventsAYes(t *testing.T) {
 		c.startDispatcher(depot.Reader)
 		c.wantAwait(client, arrival(1, ""), "[{depot crowded 1}]")
 		c.retire(jobs[0])
-		c.wantAwait(client, arrival(1, ""), "yes at 1")
-	})
-}
-
-func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		client, depot := c.dial(), c.startDepot("depot", "")
-		c.submit(client, 1, 10)
-		time.Sleep(enrolment)
-		c.readAs(7, depot, 1)
-		c.startWorker(depot, manner{instance: 7}) // It tries again at once, on a new connection.
-		time.Sleep(enrolment)
 		c.wantAwait(client, arrival(1, ""), "yes at 1")
 	})
 }

@@ -5,6 +5,7 @@ package receiver
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	namesFile     = "subscriptions.txt"
 	receiverLabel = "receiver="
 	nameLine      = "%s workers=%d generation=%d held=%t holder=%q released=%t"
+	// pastLabel comes between that and the worker's progress.Past in JSON, if it has one.
+	pastLabel = " past="
 )
 
 // loadNames has a board expect those that were saved, unless that was by another receiver or in another cluster.
@@ -36,6 +39,10 @@ func (s *seeds) loadNames(receiver string, board *progress.Board) {
 			return
 		}
 		board.Recall(name, roll)
+		var past progress.Past
+		if _, text, has := strings.Cut(line, pastLabel); has && json.Unmarshal([]byte(text), &past) == nil {
+			board.RecallPast(name, past)
+		}
 	}
 }
 
@@ -62,11 +69,16 @@ func (s *seeds) keepNames(ctx context.Context, receiver string, saved string, bo
 // nameLines has the queued workers last, so that the listed ones keep their places.
 func nameLines(board *progress.Board) string {
 	var lines strings.Builder
+	pasts := board.Pasts()
 	queued := board.Queued() // first, since one may be listed meanwhile
 	for _, rolls := range []map[string]progress.Roll{board.Rolls(), queued} {
 		for _, name := range slices.Sorted(maps.Keys(rolls)) {
 			roll := rolls[name]
 			fmt.Fprintf(&lines, "\n"+nameLine, name, roll.Processes, roll.Generation, roll.Held, roll.Holder, roll.Released)
+			if past, has := pasts[name]; has {
+				text, _ := json.Marshal(past) // it has only strings and numbers
+				lines.WriteString(pastLabel + string(text))
+			}
 		}
 	}
 	return lines.String()

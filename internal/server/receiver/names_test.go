@@ -2,6 +2,8 @@ package receiver
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +21,10 @@ func saveTwoWorkers(s *seeds, names ...string) {
 	for _, name := range names {
 		board.Recall(name, progress.Roll{Processes: 2, Held: true})
 	}
+	saveBoard(s, board)
+}
+
+func saveBoard(s *seeds, board *progress.Board) {
 	ended, end := context.WithCancel(context.Background())
 	end()
 	s.keepNames(ended, "depot", "", board)
@@ -71,5 +77,48 @@ func TestTheWorkersOfAnEarlierReleaseAreRecalled(t *testing.T) {
 	s.loadNames("depot", board)
 	if roll := board.Rolls()["billing"]; roll != (progress.Roll{Generation: 5, Processes: 3}) {
 		t.Errorf("a restart recalls %+v", roll)
+	}
+}
+
+func TestAnEarlierProcessWithoutAnAgeEndsNoLaterOneAfterARestart(t *testing.T) {
+	for name, before := range map[string][]uint64{"both had called": {1, 2}, "the later began meanwhile": {1}} {
+		s, board := &seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: writeFile}, progress.NewBoard()
+		call := func(instance uint64) error {
+			_, err := board.Report(progress.Subscriber{Name: "gates", Worker: "north", Holder: "ada", Instance: instance}, progress.Position{Index: 1}, false)
+			return err
+		}
+		for _, instance := range before {
+			if err := call(instance); err != nil {
+				t.Fatal(err)
+			}
+		}
+		saveBoard(s, board)
+		board = progress.NewBoard()
+		s.loadNames("depot", board)
+		if later, earlier, again := call(2), call(1), call(2); later != nil || again != nil || !errors.Is(earlier, progress.ErrReplaced) {
+			t.Errorf("%s: the later gets %v, the earlier %v, and the later %v", name, later, earlier, again)
+		}
+	}
+}
+
+func TestAWorkerOfVeryManyKeysIsTheSameAfterARestart(t *testing.T) {
+	var many []string
+	for i := range 200 {
+		many = append(many, fmt.Sprintf("%0100d", i))
+	}
+	for dropped := range 2 {
+		s := &seeds{cluster: "test", dataDir: t.TempDir(), log: slog.Default(), write: writeFile}
+		var board *progress.Board
+		for i, keys := range [][]string{many, many[dropped:]} {
+			board = progress.NewBoard()
+			s.loadNames("depot", board)
+			if _, err := board.Open(progress.Subscriber{Name: "gates", Instance: uint64(i + 1)}, progress.Position{Index: 1}, keys...); err != nil {
+				t.Fatal(err)
+			}
+			saveBoard(s, board)
+		}
+		if roll := board.Rolls()["gates"]; roll.Shared() != (dropped > 0) {
+			t.Errorf("with %d keys fewer, the roll is %+v", dropped, roll)
+		}
 	}
 }

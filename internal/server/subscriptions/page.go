@@ -66,6 +66,14 @@ func (p *page) keep(run subscribe.Run) (next uint64) {
 	return run.NextIndex()
 }
 
+// end returns the index after its last command, or 0 if it has none.
+func (p *page) end() uint64 {
+	if len(p.commands) == 0 {
+		return 0
+	}
+	return p.commands[len(p.commands)-1].GetIndex() + 1
+}
+
 // omitProof leaves only the proofs that differ from the response's own.
 func (p *page) omitProof(shared string) {
 	for _, c := range p.commands {

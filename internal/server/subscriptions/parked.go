@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/rpc"
@@ -31,7 +33,11 @@ type parked struct {
 	expiry       *time.Timer
 }
 
+// pollOf leaves out what changes from one call of a process to the next.
 func pollOf(ctx context.Context, request *v1.ReadRequest) poll {
+	if request = proto.CloneOf(request); request.GetSubscriber() != nil {
+		request.Subscriber.AgeMs, request.Subscriber.Stray = 0, false
+	}
 	return poll{rpc.Caller(ctx).Name, request.String()}
 }
 

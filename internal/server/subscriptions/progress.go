@@ -22,7 +22,7 @@ func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, err
 	who := progress.Subscriber{
 		Name: given.GetName(), Worker: given.GetWorker(), Instance: given.GetInstance(), Guest: given.GetGuest(),
 		Unheard: given.GetStray(), Holder: rpc.Caller(ctx).Name, ReadsFormat: given.GetReadsFormat(),
-		Age: time.Duration(min(given.GetAgeMs(), maxAgeMs)) * time.Millisecond,
+		Age: time.Duration(min(given.GetAgeMs(), maxAgeMs)) * time.Millisecond, Line: rpc.Session(ctx),
 	}
 	if given != nil && (who.Name != "" || who.Worker != "" || who.Instance == 0) {
 		if err := who.Check(); err != nil {

@@ -65,7 +65,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 			return nil, subscribe.ToConnect(err)
 		}
 		if run.Chunk != nil && len(p.commands) == 0 {
-			call.Answered(0)
+			call.Answered(0, 0)
 			return connect.NewResponse(&v1.ReadResponse{Epoch: run.Chunk.Epoch, Proof: run.Chunk.Proof, SnapshotChunk: keptChunk(run.Chunk)}), nil
 		}
 		if err != nil || run.Chunk != nil || (len(p.commands) > 0 && res.Epoch != presentEpoch(run)) {
@@ -87,7 +87,7 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 		}
 	}
 	if ctx.Err() == nil {
-		call.Answered(next)
+		call.Answered(next, p.end())
 		call.Told(res.GetStale())
 	}
 	if len(subscription.Keys()) > 0 {
