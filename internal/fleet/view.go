@@ -147,6 +147,7 @@ func (v *View) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { v.record(ctx) })
 	tasks.Go(func() { v.recordOwn(ctx) })
+	tasks.Go(func() { v.watchTwins(ctx) })
 	tasks.Go(func() {
 		for wake.After(ctx, time.Until(time.Now().Truncate(SampleEvery).Add(SampleEvery))) == nil {
 			v.sample()

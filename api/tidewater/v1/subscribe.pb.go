@@ -670,6 +670,9 @@ type Subscriber struct {
 	// Set by a guest until its own node has answered a Report without undeclared. Await and a retention then wait for it
 	// here, also after it has ended, until it makes a call here with guest and without this.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
+	// For a guest with an id and an age: a hash of its own node's address, and of the machine on which that address has its meaning.
+	// Of two processes that give the same from one IP address, the calls of the earlier fail with ABORTED here too.
+	Home uint64 `protobuf:"fixed64,8,opt,name=home,proto3" json:"home,omitempty"`
 	// For a worker without an id that asks for all keys, and applies only some: the prefixes of those.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
@@ -748,6 +751,13 @@ func (x *Subscriber) GetStray() bool {
 		return x.Stray
 	}
 	return false
+}
+
+func (x *Subscriber) GetHome() uint64 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
 }
 
 func (x *Subscriber) GetApplies() []string {
@@ -1619,7 +1629,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xd4\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xe8\x01\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1627,7 +1637,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x15\n" +
 	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\x12\x14\n" +
 	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x14\n" +
-	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x18\n" +
+	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x12\n" +
+	"\x04home\x18\b \x01(\x06R\x04home\x12\x18\n" +
 	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +
 	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\xa6\x01\n" +
 	"\rReportRequest\x128\n" +

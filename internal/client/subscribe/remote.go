@@ -313,7 +313,7 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.Life.Err() != nil {
 		return ErrClosed
 	}
-	replaced := c.reporter.heed(c.node, err)
+	replaced := c.reporter.heed(err)
 	if replaced {
 		return err
 	}

@@ -113,7 +113,9 @@ type reporter struct {
 	// keys go with each report of a worker without an id, whose own node may never see it subscribe.
 	keys  []string
 	began time.Time
-	next  progress.Latest
+	// home is 0 without an id.
+	home uint64
+	next progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
 	// declared says that the preferred node has told it that the cores wait for it there.
@@ -142,6 +144,7 @@ func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes
 	r := &reporter{remote: cursor.Remote, who: who, applies: applies, began: time.Now(), moved: wake.New(), stop: stop}
 	if who.Worker != "" {
 		r.replaced, r.replace = context.WithCancel(context.Background())
+		r.home = homeOf(cursor.URLs[0])
 	} else if who.Name != "" {
 		r.keys = s.worksOn(applies)
 	}
@@ -181,7 +184,7 @@ func (r *reporter) report(ctx context.Context, place int) (answered bool) {
 	next, who := r.next.Load(), r.at(place)
 	res, err := tidewaterv1connect.NewSubscribeServiceClient(r.remote.HTTP, r.remote.nodes()[place], connect.WithReadMaxBytes(1<<10)).
 		Report(ctx, connect.NewRequest(&v1.ReportRequest{Subscriber: who, NextIndex: next.Index, Epoch: next.Epoch, Keys: r.keys, Last: r.closed}))
-	r.heed(place, err) // Of any other failure of a node, the subscription itself tells.
+	r.heed(err) // Of any other failure of a node, the subscription itself tells.
 	if err == nil && place == 0 {
 		r.told = next
 		r.declared.CompareAndSwap(false, !res.Msg.GetUndeclared())
@@ -206,9 +209,9 @@ func (r *reporter) owesWord(place int) bool {
 	return taken && r.declared.Load()
 }
 
-// heed ends the subscription if a node's error says that it is replaced. Only its own node can know that. r may be nil.
-func (r *reporter) heed(place int, err error) (replaced bool) {
-	replaced = r != nil && r.replace != nil && place == 0 && connect.CodeOf(err) == connect.CodeAborted
+// heed ends the subscription if a node's error says that it is replaced. r may be nil.
+func (r *reporter) heed(err error) (replaced bool) {
+	replaced = r != nil && r.replace != nil && connect.CodeOf(err) == connect.CodeAborted
 	if replaced {
 		r.replace()
 	}
@@ -223,7 +226,7 @@ func (r *reporter) at(place int) *v1.Subscriber {
 	}
 	return &v1.Subscriber{
 		Name: r.who.Name, Worker: r.who.Worker, Instance: r.who.Instance, ReadsFormat: uint32(stream.Latest),
-		Guest: place > 0, Stray: stray, AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
+		Guest: place > 0, Stray: stray, Home: r.home, AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
 	}
 }
 

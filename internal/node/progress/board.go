@@ -46,6 +46,8 @@ type Subscriber struct {
 	Guest bool
 	// Unheard is set for a guest until that node has told it that it is declared. It is a stray: see stray.go.
 	Unheard bool
+	// Home stands for a guest's own node, or is empty: see guest.go.
+	Home string
 	// Holder is the name in the credentials of a subscriber in another process.
 	Holder string
 	// ReadsFormat is the latest that it reads, if it is in another process and decodes blocks itself.
@@ -63,7 +65,7 @@ func (who Subscriber) isWorker() bool { return who.Name != "" && !who.Guest }
 
 // process returns what stays the same from call to call.
 func (who Subscriber) process() Subscriber {
-	who.Unheard, who.Age, who.Line = false, 0, nil
+	who.Unheard, who.Age, who.Line, who.Home = false, 0, nil, ""
 	return who
 }
 
@@ -116,6 +118,8 @@ type Board struct {
 	// complete is as in SetComplete, which was last called at completeAt. newcomerAt is the latest start of a worker's process.
 	complete               bool
 	completeAt, newcomerAt time.Duration
+	// guests has the latest process of each worker that has told its home.
+	guests map[visit]*Reader
 	// heardGuests is as in noteHeard.
 	heardGuests map[string]struct{}
 	// uninformed is as in SetUninformed.
@@ -134,6 +138,7 @@ func NewBoard() *Board {
 	return &Board{
 		started: time.Now(), claimed: wake.New(), changed: wake.New(),
 		readers: map[Subscriber]*Reader{}, workers: map[string]map[string]*worker{}, heardGuests: map[string]struct{}{},
+		guests: map[visit]*Reader{},
 	}
 }
 
@@ -208,8 +213,9 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 		return r, nil
 	}
 	r := &Reader{board: b, who: who, changedAt: now, cameAt: now, startedAt: now - who.Age}
-	var err error
+	err := b.admitGuest(now, r)
 	switch {
+	case err != nil:
 	case who.isWorker():
 		err = b.worker(now, who.Name, who.Worker).admit(now, r)
 	case who.isStray() && !b.wasHeard(who.Name, who.strayID()): // or else the call has been overtaken
@@ -229,6 +235,9 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 func (b *Board) drop(r *Reader) {
 	if b.readers[r.who.process()] == r {
 		delete(b.readers, r.who.process())
+	}
+	if b.guests[r.who.visit()] == r {
+		delete(b.guests, r.who.visit())
 	}
 	if r.worker != nil {
 		delete(r.worker.processes, r)

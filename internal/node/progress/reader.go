@@ -21,7 +21,7 @@ type Reader struct {
 	who   Subscriber
 	// worker is nil unless the subscriber is one of its processes.
 	worker *worker
-	// replaced ends when a later process gives the worker's id. It is nil without an id.
+	// replaced ends when a later process gives the worker's id. It is nil without an id, and for a guest without a home.
 	replaced context.Context
 	replace  context.CancelFunc
 	// cameAt is when it came on the board.

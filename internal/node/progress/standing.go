@@ -32,6 +32,9 @@ func (b *Board) Standing(name string) *v1.Standing {
 			at := r.trail.lowest(now, r.applied.Load())
 			places = append(places, place{r.withEpoch(at), !r.showsLife(now)})
 			s.Present = s.GetPresent() || r.showsLife(now)
+			if w.listed && r.showsLife(now) {
+				s.Running = append(s.Running, w.id)
+			}
 			s.Anonymous = s.GetAnonymous() || r.isAmbiguous(now) || w.lacksKeys(r)
 			if w.id == "" && w.keys == nil && r.keys != nil { // It has yet to be served, and only the roster has the worker's.
 				s.Keys = declarable(w.Holder, r.keys)
@@ -44,6 +47,8 @@ func (b *Board) Standing(name string) *v1.Standing {
 	if len(places) == 0 {
 		return s
 	}
+	slices.Sort(s.GetRunning())
+	s.Running = slices.Compact(s.GetRunning())
 	slowest := slices.MinFunc(places, func(a, b place) int { return cmp.Compare(a.Index, b.Index) })
 	s.NextIndex, s.Epoch, s.Holder = slowest.Index, slowest.Epoch, s.GetHolders()[""]
 	for _, p := range places {

@@ -116,7 +116,7 @@ func (w *worker) admit(now time.Duration, r *Reader) error {
 		w.share()
 		w.dropOneBetweenCalls()
 	}
-	if w.id != "" {
+	if w.id != "" && !r.who.Guest {
 		r.replaced, r.replace = context.WithCancel(context.Background())
 		w.endEarlier(r)
 	}
@@ -132,11 +132,16 @@ func (w *worker) hasLater(now time.Duration, than *Reader) bool {
 	}
 	for r := range w.processes {
 		sameHolder := identity.FoldName(r.who.Holder) == identity.FoldName(than.who.Holder)
-		if sameHolder && r.who.Age > 0 && r.runs(now) && r.startedAt-than.startedAt >= lastWordTakes {
+		if sameHolder && r.isLater(now, than) {
 			return true
 		}
 	}
 	return false
+}
+
+// isLater reports whether it runs, and its age shows that it began after a process that has told its own.
+func (r *Reader) isLater(now time.Duration, than *Reader) bool {
+	return r.who.Age > 0 && r.runs(now) && r.startedAt-than.startedAt >= lastWordTakes
 }
 
 // endEarlier ends the process that has the credentials of a later one. Nobody can end one that has others.
@@ -148,7 +153,7 @@ func (w *worker) endEarlier(later *Reader) {
 			w.refuse(r.who.Instance)
 		}
 	}
-	if !w.owns(later) || later.who.Guest || later.isInside() || later.who.Instance == w.latest {
+	if !w.owns(later) || later.isInside() || later.who.Instance == w.latest {
 		return
 	}
 	// The last one from before the node's start is the earlier, unless an age can yet show otherwise.

@@ -3,6 +3,7 @@ package core_test
 // The known issues of await.
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -48,5 +49,45 @@ func TestAwaitCountsAWorkerThatAsksForAPageAgainOnce(t *testing.T) {
 		time.Sleep(enrolment)
 		_, err := client.Await(c.ctx, arrival(1, ""))
 		knownbug.Always(t, "`await` can take one worker without an id for two", `index 1 is not applied at 1 of 1 depots: depot. "shared" means *`, err)
+	})
+}
+
+// No core can tell this depot from one that has no worker: see journal 9206.
+func TestAwaitMissesANewWorkerAtADepotThatNoCoreHears(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var line virtual.Gate
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepotWith("depot", tidewater.ReceiverConfig{}, cutNetwork{c.net, true, &line})
+		c.startDispatcher(c.subscriber(c.addresses[0]).Reader)
+		time.Sleep(enrolment)
+		line.Shut()
+		defer line.Open()
+		time.Sleep(2 * enrolment)
+		c.startDispatcher(depot.Reader).stuckAt.Store(1)
+		c.submit(client, 1, 10)
+		c.wantAwait(client, everywhere(1), "[{depot silent 0}]")
+		var failure error
+		if _, err := client.Await(c.ctx, arrival(1, "")); err == nil {
+			failure = errors.New("await says yes")
+		}
+		knownbug.Always(t, "`await --declared` and a retention can pass a new worker at a depot that no core hears", "await says yes", failure)
+	})
+}
+
+// Neither standby knows of the other's guest: see journal 9204.
+func TestALaterProcessEndsAnEarlierOneAtAnotherStandby(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+		earlier := c.startProcess(c.subscriber(own.Addr(), standby.Addr()).Reader)
+		time.Sleep(enrolment)
+		c.must(own.Close())
+		c.startProcess(c.subscriber(own.Addr(), c.addresses[0]).Reader)
+		time.Sleep(2 * enrolment)
+		var failure error
+		if len(earlier) == 0 {
+			failure = errors.New("the earlier reads on")
+		}
+		knownbug.Always(t, "Two processes under one id can both read while their depot is down", "the earlier reads on", failure)
 	})
 }

@@ -3,6 +3,8 @@ package subscriptions
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,6 +25,10 @@ func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, err
 		Name: given.GetName(), Worker: given.GetWorker(), Instance: given.GetInstance(), Guest: given.GetGuest(),
 		Unheard: given.GetStray(), Holder: rpc.Caller(ctx).Name, ReadsFormat: given.GetReadsFormat(),
 		Age: time.Duration(min(given.GetAgeMs(), maxAgeMs)) * time.Millisecond, Line: rpc.Session(ctx),
+	}
+	if home := given.GetHome(); home != 0 { // Copies of one machine give the same.
+		host, _, _ := net.SplitHostPort(rpc.Session(ctx).TLS.RemoteAddr().String())
+		who.Home = fmt.Sprint(home, " ", host)
 	}
 	if given != nil && (who.Name != "" || who.Worker != "" || who.Instance == 0) {
 		if err := who.Check(); err != nil {
