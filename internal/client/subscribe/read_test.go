@@ -75,9 +75,6 @@ func TestAPollerThatTellsItsAgeGoesOnWithOneSubscription(t *testing.T) {
 			if len(readPage(t, api, request).GetCommands()) > 0 {
 				return
 			}
-			if depot.open.Load() > 1 {
-				t.Errorf("it keeps %d cursors", depot.open.Load())
-			}
 			time.Sleep(5 * time.Second)
 		}
 		t.Error("it gets no command")

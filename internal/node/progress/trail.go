@@ -46,7 +46,7 @@ type repeat struct {
 func (t *trail) changeLine(now time.Duration, who Subscriber, was, at Position) {
 	moved := t.line != nil && t.line != who.Line
 	// A process that keeps its connection has ended or given up its page, if that connection has.
-	mayApply := moved && t.commandsEnd > 0 && now-t.pagedAt < MissedAfter && !(t.keepsLine && t.line.Ended())
+	mayApply := moved && t.commandsEnd > 0 && now-t.pagedAt < MissedAfter && (!t.keepsLine || !t.line.Ended())
 	t.line, t.keepsLine = who.Line, t.line == who.Line
 	switch {
 	case !mayApply:

@@ -255,11 +255,8 @@ func (w *worker) retire(now time.Duration) {
 	w.sweep(now)
 }
 
-// sweep drops the processes that have ended. A worker that is missed keeps its last, for its position.
-func (w *worker) sweep(now time.Duration) {
-	if w.queued && w.list() {
-		w.board.announce()
-	}
+// heedSilent takes the signs of life of processes that make no call.
+func (w *worker) heedSilent(now time.Duration) {
 	for r := range w.processes {
 		if r.isInside() && r.open > 0 && !r.noted { // It makes no further call, and its life is certain.
 			w.hear(now, r)
@@ -268,6 +265,14 @@ func (w *worker) sweep(now time.Duration) {
 			w.share()
 		}
 	}
+}
+
+// sweep drops the processes that have ended. A worker that is missed keeps its last, for its position.
+func (w *worker) sweep(now time.Duration) {
+	if w.queued && w.list() {
+		w.board.announce()
+	}
+	w.heedSilent(now)
 	var last *Reader
 	running := 0
 	for r := range w.ownProcesses {
