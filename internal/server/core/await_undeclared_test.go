@@ -184,3 +184,22 @@ func TestARetentionWaitsForAWorkerThatFoundNoRoom(t *testing.T) {
 		c.awaitOldest(0, 4)
 	})
 }
+
+func TestADeclaredGuestIsForgottenAtItsStandby(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+		guest := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
+		time.Sleep(enrolment)
+		c.must(own.Close())
+		time.Sleep(enrolment)
+		if all := standby.Status().GetProgress(); len(all) != 1 || all[0].GetName() != "" {
+			t.Errorf("beside its guest, the standby shows %v", all)
+		}
+		guest.stop()
+		time.Sleep(time.Second)
+		if all := standby.Status().GetProgress(); len(all) > 0 {
+			t.Errorf("after its guest, the standby shows %v", all)
+		}
+	})
+}

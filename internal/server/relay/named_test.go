@@ -121,7 +121,11 @@ func testANamedSubscriberIsMissedOnlyAtItsOwnReceiver(t *testing.T) {
 	f.await("the guest to report", func() bool { return slices.ContainsFunc(standIn.Status().GetProgress(), reports) })
 	_, _ = atHome.Close(), away.Close()
 	f.await("the application to be missed", func() bool { return own.Status().GetState() == "unattended" })
-	f.await("the guest to be forgotten", func() bool { return len(standIn.Status().GetProgress()) == 0 })
+	// These cores declare nobody, so the guest stays a stray. For real ones, see TestADeclaredGuestIsForgottenAtItsStandby.
+	f.await("only a stray to be missed", func() bool {
+		all := standIn.Status().GetProgress()
+		return len(all) == 1 && strings.HasPrefix(all[0].GetName(), "app/stray@") && all[0].GetSubscribers() == 0
+	})
 }
 
 func TestProgressOverJSONAndGRPC(t *testing.T) {
