@@ -206,7 +206,6 @@ func (c *remoteCursor) receive(ctx context.Context, at Position) (*stream.Signed
 	if !c.call.Receive() {
 		return nil, cmp.Or(c.watch.checkRevoked(), c.cause(c.call.Err())) // a revoked node's last word counts for nothing
 	}
-	c.reporter.answeredBy(c.node)
 	res := c.call.Msg()
 	if _, err := c.Credentials.AddRevocations(res.GetRevocations()); err != nil {
 		return nil, err
@@ -314,7 +313,7 @@ func (c *remoteCursor) moveOn(ctx context.Context, at Position, err error) error
 	if c.Life.Err() != nil {
 		return ErrClosed
 	}
-	replaced := c.reporter.heed(c.node, err)
+	replaced := c.reporter.heed(err)
 	if replaced {
 		return err
 	}
