@@ -126,6 +126,12 @@ func (c *Client) dateCall(ctx context.Context) uint64 {
 // turn returns how long a waiter may need to take its turn: it must learn of that, and get a command through.
 func (c *Client) turn() time.Duration { return min(max(delivery, 2*c.lag.lasting()), maxTurn) }
 
+// deputy is a Replica that claims for callers who are elsewhere, and may die while it waits for them.
+type deputy interface {
+	// TTLAfterWait returns the time to live that the call with this context should ask for from now on.
+	TTLAfterWait(ctx context.Context, ttl, turn time.Duration) time.Duration
+}
+
 // takeInTurn also reports whether its patience ended in a wait, and not in a request.
 func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, waited bool, _ error) {
 	for overtaken := false; ; {
@@ -147,7 +153,11 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, 
 			return Grant{l, asked}, false, err
 		}
 		waits := patient.Err() == nil
-		if failure := c.awaitTurn(patient, r.Name, r.ID); failure != nil && patient.Err() != nil && ctx.Err() == nil {
+		failure := c.awaitTurn(patient, r.Name, r.ID)
+		if d, is := c.replica.(deputy); is {
+			r.Millis = millis(d.TTLAfterWait(ctx, time.Duration(r.Millis)*time.Millisecond, c.turn()))
+		}
+		if failure != nil && patient.Err() != nil && ctx.Err() == nil {
 			return Grant{}, waits, err
 		} else if failure != nil {
 			return Grant{}, false, failure

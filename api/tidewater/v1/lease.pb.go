@@ -102,7 +102,7 @@ type AcquireRequest struct {
 	Holder string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	// From 1 ms to 365 days.
 	Ttl *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	// How long to wait in line if the name is taken.
+	// How long to wait in line if the name is taken. After a wait of over 2 s the lease lasts only about 4 s: renew it at once.
 	Wait *durationpb.Duration `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// A fresh UUID of version 7 for each attempt. The call can then be repeated: it keeps its place in line,
 	// or renews its lease as Renew does. Without one, a call that fails leaves the line. Other ids, of up

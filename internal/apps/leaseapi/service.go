@@ -97,16 +97,17 @@ func leaseOf(l lease.Lease) *v1.Lease {
 }
 
 func (s service) Acquire(ctx context.Context, request *connect.Request[v1.AcquireRequest]) (*connect.Response[v1.AcquireResponse], error) {
-	r, came := request.Msg, time.Now()
+	r := request.Msg
 	claim := lease.Claim{Name: r.GetName(), Holder: r.GetHolder(), TTL: r.GetTtl().AsDuration(), ID: r.GetId(), Patience: r.GetWait().AsDuration()}
+	w := &waiter{line: rpc.Session(ctx), came: time.Now(), ttl: claim.TTL}
 	if claim.Patience > 0 {
-		ctx = forWaiter(ctx, rpc.Session(ctx))
+		ctx = forWaiter(ctx, w)
 	}
 	return change(ctx, s, r.GetName(), func(ctx context.Context, t *table) (*v1.AcquireResponse, error) {
 		grant, err := t.leases.Claim(ctx, claim)
 		// The wait was measured by this machine's clock, which may drift against the caller's.
-		waited := time.Duration(float64(grant.Asked.Sub(came)) * (1 - 2*tidewater.MaxLeaseDrift)).Truncate(time.Millisecond)
-		return &v1.AcquireResponse{Lease: leaseOf(grant.Lease), SafeFor: durationpb.New(waited + lease.SafeFor(claim.TTL))}, err
+		waited := time.Duration(float64(grant.Asked.Sub(w.came)) * (1 - 2*tidewater.MaxLeaseDrift)).Truncate(time.Millisecond)
+		return &v1.AcquireResponse{Lease: leaseOf(grant.Lease), SafeFor: durationpb.New(waited + lease.SafeFor(w.ttl))}, err
 	})
 }
 

@@ -3,6 +3,7 @@ package leaseapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -19,8 +20,10 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
+	"tidewater.example/tidewater/lease"
 )
 
 // mortal is a network, and its one listener, on which the first caller's machine can die.
@@ -86,11 +89,16 @@ func serve(t *testing.T) *served {
 	return s
 }
 
-// acquire waits 10 s for the name "dock", on a connection of its own.
+// client has a connection of its own.
+func (s *served) client(ctx context.Context, name string) tidewaterv1connect.LeaseServiceClient {
+	line := transport.HTTPClientUntil(ctx, s.cluster.Credentials(identity.Client, name), s.cluster.Network, identity.Receiver)
+	return tidewaterv1connect.NewLeaseServiceClient(line, "https://"+s.address)
+}
+
+// acquire waits 10 s for the name "dock".
 func (s *served) acquire(ctx context.Context, holder, id string) (*connect.Response[v1.AcquireResponse], error) {
-	line := transport.HTTPClientUntil(ctx, s.cluster.Credentials(identity.Client, holder), s.cluster.Network, identity.Receiver)
 	request := &v1.AcquireRequest{Name: "dock", Holder: holder, Id: id, Ttl: durationpb.New(time.Hour), Wait: durationpb.New(10 * time.Second)}
-	return tidewaterv1connect.NewLeaseServiceClient(line, "https://"+s.address).Acquire(ctx, connect.NewRequest(request))
+	return s.client(ctx, holder).Acquire(ctx, connect.NewRequest(request))
 }
 
 // holdFor8s has ada take the name "dock", and returns 3 s later.
@@ -139,4 +147,74 @@ func TestACallThatTheServiceEndsKeepsItsPlace(t *testing.T) {
 			t.Errorf("of the first and the second waiter, these are granted: %v", granted)
 		}
 	})
+}
+
+// Bob's connection goes on answering, as one from a forwarder does. He renews the lease only if he lives.
+func TestAWaiterKeepsItsLeaseOnlyByACallOfItsOwn(t *testing.T) {
+	for _, lives := range []bool{false, true} {
+		t.Run(fmt.Sprint("lives: ", lives), func(t *testing.T) {
+			virtual.Test(t, func(t *testing.T) { testAWaiterKeepsItsLeaseOnlyByACallOfItsOwn(t, lives) })
+		})
+	}
+}
+
+func testAWaiterKeepsItsLeaseOnlyByACallOfItsOwn(t *testing.T, lives bool) {
+	s := serve(t)
+	s.holdFor8s(t)
+	var carl error
+	var waiting sync.WaitGroup
+	waiting.Go(func() {
+		time.Sleep(2 * time.Second)
+		_, carl = s.acquire(t.Context(), "carl", "")
+	})
+	asked := time.Now()
+	bob, err := s.acquire(t.Context(), "bob", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if safe := asked.Add(bob.Msg.GetSafeFor().AsDuration()); safe.After(bob.Msg.GetLease().GetExpires().AsTime()) {
+		t.Errorf("bob may work until %v: %v", safe, bob.Msg)
+	}
+	if lives {
+		time.Sleep(3 * time.Second)
+		renewal := &v1.RenewRequest{Name: "dock", Token: bob.Msg.GetLease().GetToken(), Ttl: durationpb.New(time.Hour)}
+		if _, err := s.client(t.Context(), "bob").Renew(t.Context(), connect.NewRequest(renewal)); err != nil {
+			t.Error("bob renews:", err)
+		}
+	}
+	if waiting.Wait(); lives && connect.CodeOf(carl) != connect.CodeAlreadyExists || !lives && carl != nil {
+		t.Errorf("behind a waiter who lives (%v), the next gets %v", lives, carl)
+	}
+}
+
+func TestAShortWaitGetsItsWholeTimeToLive(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := serve(t)
+		s.holdFor8s(t)
+		time.Sleep(4 * time.Second)
+		if bob, err := s.acquire(t.Context(), "bob", ""); err != nil || bob.Msg.GetSafeFor().AsDuration() < lease.SafeFor(time.Hour) {
+			t.Errorf("got %v, %v", bob, err)
+		}
+	})
+}
+
+func TestDeadWaitersBehindAForwarderCostOneTurnInAll(t *testing.T) {
+	var failure error
+	virtual.Test(t, func(t *testing.T) {
+		s := serve(t)
+		s.holdFor8s(t)
+		freed := time.Now().Add(5 * time.Second)
+		for _, dead := range []string{"bob", "carl"} {
+			s.tasks.Go(func() { _, _ = s.acquire(t.Context(), dead, "") })
+			time.Sleep(time.Second / 2)
+		}
+		request := &v1.AcquireRequest{Name: "dock", Holder: "dora", Ttl: durationpb.New(time.Hour), Wait: durationpb.New(time.Minute)}
+		if _, err := s.client(t.Context(), "dora").Acquire(t.Context(), connect.NewRequest(request)); err != nil {
+			t.Fatal(err)
+		}
+		if delay := time.Since(freed); delay > 3*time.Second {
+			failure = fmt.Errorf("two of them cost %v", delay)
+		}
+	})
+	knownbug.Always(t, "Each dead waiter behind a forwarder delays a lease by 4 s", "two of them cost <=9s", failure)
 }
