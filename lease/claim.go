@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/base/retry"
+	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -235,11 +236,12 @@ func (c *Client) sendEnd(ctx context.Context, r request) (again bool, err error)
 			return false, err
 		}
 		data, _ := json.Marshal(r) // submit has done it once
-		if _, err = through.Client().SubmitKeyed(ctx, Key(r.Name), data); err == nil {
+		if _, err = through.Client().SubmitKeyed(submit.Unnumbered(ctx), Key(r.Name), data); err == nil {
 			return false, errNoVerdict
 		}
 	}
-	return errors.Is(err, tidewater.ErrRefused) && !errors.Is(err, tidewater.ErrClientClosed), err
+	forGood := errors.Is(err, tidewater.ErrClientClosed) || errors.Is(err, submit.ErrUnnumbered)
+	return errors.Is(err, tidewater.ErrRefused) && !forGood, err
 }
 
 // running reports whether neither the replica nor ctx has ended.

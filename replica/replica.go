@@ -46,7 +46,7 @@ type Config struct {
 	// it: 1 to 63 letters, digits, '.', '_' or '-'. Without it the replica reads only the
 	// log, and fails with [tidewater.ErrNoApplication] where it would publish or must load.
 	Application string
-	// Client is for Submit and for publishing. Other code may use it too.
+	// Client is for Submit and for publishing. Other code may use it too. For leases it must be no session.
 	Client *tidewater.Client
 	// From is the position of a state that the application has kept itself. The replica then
 	// applies every command from there, and loads a snapshot only if the log no longer has them.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -32,15 +32,15 @@ func (r *Replica[V]) Submit(ctx context.Context, data []byte) (Result[V], error)
 	return r.SubmitKeyed(ctx, "", data)
 }
 
-// SubmitKeyed is Submit for a command with a key.
+// SubmitKeyed is Submit for a command with a key. A session refuses requests for leases.
 func (r *Replica[V]) SubmitKeyed(ctx context.Context, key string, data []byte) (Result[V], error) {
 	if r.config.Client == nil {
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, errNoClient)
 	}
 	if strings.HasPrefix(key, stream.LeasePrefix) {
-		return r.request(ctx, key, data)
+		return r.submit(submit.Unnumbered(ctx), key, data)
 	}
-	result, err := r.submit(ctx, ctx, key, data)
+	result, err := r.submit(ctx, key, data)
 	if err != nil {
 		r.stopSession()
 	}
@@ -55,28 +55,12 @@ func (r *Replica[V]) stopSession() {
 	_ = r.config.Client.Send(ended, nil, nil)
 }
 
-// request submits one for a lease. Those are given up as a matter of course, which must not stop a session.
-// So the Client learns of the end of ctx only if it has had no room for a while.
-func (r *Replica[V]) request(ctx context.Context, key string, data []byte) (Result[V], error) {
-	if err := ctx.Err(); err != nil {
-		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
-	}
-	sending, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	defer cancel(nil)
-	defer context.AfterFunc(ctx, func() {
-		_ = wake.After(sending, stream.DeliveryDeadline/16) // either way, it is over
-		cancel(ctx.Err())
-	})()
-	return r.submit(ctx, sending, key, data)
-}
-
-// submit waits for room while sending lasts, and for the verdict while ctx does.
-func (r *Replica[V]) submit(ctx, sending context.Context, key string, data []byte) (Result[V], error) {
+func (r *Replica[V]) submit(ctx context.Context, key string, data []byte) (Result[V], error) {
 	if err := cmp.Or(r.Err(), r.checkVerdictComes(key)); err != nil {
 		return Result[V]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
 	}
 	c := r.verdicts.open()
-	err := r.config.Client.SendKeyed(sending, key, data, func(ack tidewater.Result) { r.verdicts.answered(c, ack) })
+	err := r.config.Client.SendKeyed(ctx, key, data, func(ack tidewater.Result) { r.verdicts.answered(c, ack) })
 	if err != nil {
 		r.verdicts.answered(c, tidewater.Result{Err: err})
 	}

@@ -301,6 +301,9 @@ func (c *Client) Explain(err error) error {
 }
 
 func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func(Result)) (*command, error) {
+	if err := c.checkNumbered(ctx); err != nil {
+		return nil, err
+	}
 	cmd, err := &command{key: key, done: done}, CheckCommand(key, data)
 	if err == nil {
 		err = c.checkAllowed(key)
