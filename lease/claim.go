@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/base/retry"
+	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -126,6 +127,12 @@ func (c *Client) dateCall(ctx context.Context) uint64 {
 // turn returns how long a waiter may need to take its turn: it must learn of that, and get a command through.
 func (c *Client) turn() time.Duration { return min(max(delivery, 2*c.lag.lasting()), maxTurn) }
 
+// deputy is a Replica that claims for callers who are elsewhere, and may die while it waits for them.
+type deputy interface {
+	// TTLAfterWait returns the time to live that the call with this context should ask for from now on.
+	TTLAfterWait(ctx context.Context, ttl, turn time.Duration) time.Duration
+}
+
 // takeInTurn also reports whether its patience ended in a wait, and not in a request.
 func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, waited bool, _ error) {
 	for overtaken := false; ; {
@@ -147,7 +154,11 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, 
 			return Grant{l, asked}, false, err
 		}
 		waits := patient.Err() == nil
-		if failure := c.awaitTurn(patient, r.Name, r.ID); failure != nil && patient.Err() != nil && ctx.Err() == nil {
+		failure := c.awaitTurn(patient, r.Name, r.ID)
+		if d, is := c.replica.(deputy); is {
+			r.Millis = millis(d.TTLAfterWait(ctx, time.Duration(r.Millis)*time.Millisecond, c.turn()))
+		}
+		if failure != nil && patient.Err() != nil && ctx.Err() == nil {
 			return Grant{}, waits, err
 		} else if failure != nil {
 			return Grant{}, false, failure
@@ -225,11 +236,12 @@ func (c *Client) sendEnd(ctx context.Context, r request) (again bool, err error)
 			return false, err
 		}
 		data, _ := json.Marshal(r) // submit has done it once
-		if _, err = through.Client().SubmitKeyed(ctx, Key(r.Name), data); err == nil {
+		if _, err = through.Client().SubmitKeyed(submit.Unnumbered(ctx), Key(r.Name), data); err == nil {
 			return false, errNoVerdict
 		}
 	}
-	return errors.Is(err, tidewater.ErrRefused) && !errors.Is(err, tidewater.ErrClientClosed), err
+	forGood := errors.Is(err, tidewater.ErrClientClosed) || errors.Is(err, submit.ErrUnnumbered)
+	return errors.Is(err, tidewater.ErrRefused) && !forGood, err
 }
 
 // running reports whether neither the replica nor ctx has ended.
