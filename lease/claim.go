@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/base/retry"
+	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/replica"
 )
 
@@ -28,7 +29,7 @@ type Claim struct {
 	// The table forgets old attempts, and then refuses every such UUID that is as old. Any other ID is remembered until
 	// [MaxEnded] more have ended. After that a Claim that was under way is still refused, but a new one is a new attempt.
 	ID string
-	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
+	// Patience is how long to wait in line. With 0 the Claim fails as [Client.Acquire] does if the name is
 	// taken, and with [Forever] only the context bounds it.
 	Patience time.Duration
 }
@@ -52,7 +53,7 @@ type Grant struct {
 //
 // A Claim without an ID that fails withdraws itself, and so leaves neither a place nor a lease. One with an ID
 // keeps its place for a repeat, but loses it if its turn comes first. Claim waits a moment to tell the table
-// either. Through an outage that goes on in the background.
+// either. Through an outage the withdrawal goes on in the background.
 func (c *Client) Claim(ctx context.Context, claim Claim) (Grant, error) {
 	if strings.HasPrefix(claim.ID, ownIDPrefix) {
 		return Grant{}, fmt.Errorf("%w: ids that start with %q are reserved", ErrInvalid, ownIDPrefix)
@@ -68,9 +69,16 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	if mayBeRepeated(r.ID) && dateOf(r.ID) == 0 {
 		r.BeganMillis = c.dateCall(ctx)
 	}
+	if claim.Patience > 0 && c.turn() > delivery {
+		// A place keeps the turn that it was first asked with, and the slow verdicts may have been those of outages.
+		c.probe(ctx, r.Name)
+	}
 	patient, cancel := context.WithTimeout(ctx, claim.Patience)
 	defer cancel()
 	grant, waited, err := c.takeInTurn(ctx, patient, &r)
+	if c.awaitRollCall(ctx, r.Name, err) {
+		grant, _, err = c.takeInTurn(ctx, patient, &r)
+	}
 	if c.asksLastInFormat6(ctx, claim, r, waited, err) {
 		last := r
 		last.TurnMillis = 0
@@ -83,9 +91,26 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 	case claim.ID == "" && (queued || !rejected):
 		c.abandon(withdrawalOf(r.Name, r.ID), claim.TTL, err)
 	case mayBeRepeated(claim.ID) && queued && !errors.Is(err, ErrEnded) && !errors.Is(err, ErrInvalid):
-		c.abandon(request{Op: leave, Name: r.Name, ID: r.ID}, 0, nil)
+		c.leave(ctx, r)
 	}
 	return grant, err
+}
+
+// leave says that a call has ended, so that its place is passed over if its turn comes. It says so only while the cores
+// commit. A word that waited out an outage would come ahead of the caller's repeat, and cost it its place.
+// Without the word, the roll call finds out whether the caller is still there.
+func (c *Client) leave(ctx context.Context, r request) {
+	prompt, cancel := context.WithTimeout(context.WithoutCancel(ctx), delivery)
+	defer cancel()
+	if c.probe(prompt, r.Name) {
+		c.abandon(request{Op: leave, Name: r.Name, ID: r.ID}, 0, nil)
+	}
+}
+
+// probe makes a request that changes nothing, and reports whether it has got a verdict. Format 6 calls it invalid.
+func (c *Client) probe(ctx context.Context, name string) bool {
+	_, err := c.submit(ctx, request{Op: leave, Name: name, ID: ownIDPrefix + "probe"})
+	return err == nil || errors.Is(err, ErrInvalid)
 }
 
 // dateCall returns the replica's Unix time, which by the cores' clocks is no later than now. This machine's clock may be fast.
@@ -99,12 +124,20 @@ func (c *Client) dateCall(ctx context.Context) uint64 {
 	return uint64(max(ms, 1))
 }
 
+// turn returns how long a waiter may need to take its turn: it must learn of that, and get a command through.
+func (c *Client) turn() time.Duration { return min(max(delivery, 2*c.lag.lasting()), maxTurn) }
+
+// deputy is a Replica that claims for callers who are elsewhere, and may die while it waits for them.
+type deputy interface {
+	// TTLAfterWait returns the time to live that the call with this context should ask for from now on.
+	TTLAfterWait(ctx context.Context, ttl, turn time.Duration) time.Duration
+}
+
 // takeInTurn also reports whether its patience ended in a wait, and not in a request.
 func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, waited bool, _ error) {
 	for overtaken := false; ; {
 		if patient.Err() == nil {
-			// To take its turn, a caller must learn of it and get a command through.
-			r.TurnMillis = millis(min(max(delivery, 2*c.lag.lasting()), maxTurn))
+			r.TurnMillis = millis(c.turn())
 		}
 		if err := c.checkID(ctx, *r); err != nil {
 			return Grant{}, false, err
@@ -121,7 +154,11 @@ func (c *Client) takeInTurn(ctx, patient context.Context, r *request) (_ Grant, 
 			return Grant{l, asked}, false, err
 		}
 		waits := patient.Err() == nil
-		if failure := c.awaitTurn(patient, r.Name, r.ID); failure != nil && patient.Err() != nil && ctx.Err() == nil {
+		failure := c.awaitTurn(patient, r.Name, r.ID)
+		if d, is := c.replica.(deputy); is {
+			r.Millis = millis(d.TTLAfterWait(ctx, time.Duration(r.Millis)*time.Millisecond, c.turn()))
+		}
+		if failure != nil && patient.Err() != nil && ctx.Err() == nil {
 			return Grant{}, waits, err
 		} else if failure != nil {
 			return Grant{}, false, failure
@@ -142,25 +179,6 @@ func (c *Client) checkID(ctx context.Context, r request) (err error) {
 
 func errIDOf(holder string) error {
 	return fmt.Errorf("%w: %q holds the name under this id; give each attempt its own", ErrInvalid, holder)
-}
-
-// awaitTurn waits until a caller should ask again: to take the name, to answer a roll call, or for a place.
-func (c *Client) awaitTurn(ctx context.Context, name, id string) error {
-	return c.watcher.await(ctx, &watch{name: name, eager: true, when: func(p replica.Progress) time.Time {
-		e := c.table.byName[name]
-		if e == nil {
-			return now(p)
-		}
-		w := e.byID[id]
-		crowded := len(e.Line) > MaxWaiters/2 && e.ID != id
-		switch {
-		case w == nil && !crowded, w != nil && w.Away:
-			return now(p)
-		case e.format7:
-			return e.asksAt(w)
-		}
-		return e.turnOf(id)
-	}})
 }
 
 // Withdraw gives up the place in line, or the lease, of the Claim with an ID, if it has one. That
@@ -218,11 +236,12 @@ func (c *Client) sendEnd(ctx context.Context, r request) (again bool, err error)
 			return false, err
 		}
 		data, _ := json.Marshal(r) // submit has done it once
-		if _, err = through.Client().SubmitKeyed(ctx, Key(r.Name), data); err == nil {
+		if _, err = through.Client().SubmitKeyed(submit.Unnumbered(ctx), Key(r.Name), data); err == nil {
 			return false, errNoVerdict
 		}
 	}
-	return errors.Is(err, tidewater.ErrRefused) && !errors.Is(err, tidewater.ErrClientClosed), err
+	forGood := errors.Is(err, tidewater.ErrClientClosed) || errors.Is(err, submit.ErrUnnumbered)
+	return errors.Is(err, tidewater.ErrRefused) && !forGood, err
 }
 
 // running reports whether neither the replica nor ctx has ended.

@@ -39,9 +39,9 @@ type worker struct {
 	Roll
 	board    *Board
 	name, id string
-	// listed says that the node misses it, and asks the cores to declare it. One that is
-	// not has found no room or was just retired, and is kept only while a process runs.
-	listed bool
+	// listed says that the node misses it, and asks the cores to declare it. queued says that it waits for room to be listed.
+	// One that is neither, as just after a retirement, is kept only while a process runs.
+	listed, queued bool
 	// since is when it came on the board, and firstIndex the node's next index then.
 	since      time.Duration
 	firstIndex uint64
@@ -54,6 +54,8 @@ type worker struct {
 	keys, declaredKeys []string
 	// replaced has the instances that a later one has ended, the oldest first.
 	replaced []uint64
+	// latest is the instance of the last process under its id, or 0. That may have been before the node's start.
+	latest uint64
 }
 
 // worker returns the record of one, which may be new.
@@ -114,9 +116,9 @@ func (w *worker) admit(now time.Duration, r *Reader) error {
 		w.share()
 		w.dropOneBetweenCalls()
 	}
-	if w.id != "" {
+	if w.id != "" && !r.who.Guest {
 		r.replaced, r.replace = context.WithCancel(context.Background())
-		w.endEarlier(identity.FoldName(r.who.Holder))
+		w.endEarlier(r)
 	}
 	w.processes[r], r.worker = struct{}{}, w
 	return nil
@@ -130,21 +132,41 @@ func (w *worker) hasLater(now time.Duration, than *Reader) bool {
 	}
 	for r := range w.processes {
 		sameHolder := identity.FoldName(r.who.Holder) == identity.FoldName(than.who.Holder)
-		if sameHolder && r.who.Age > 0 && r.runs(now) && r.startedAt-than.startedAt >= lastWordTakes {
+		if sameHolder && r.isLater(now, than) {
 			return true
 		}
 	}
 	return false
 }
 
-// endEarlier ends the process that has some credentials. Nobody can end one that has others.
-func (w *worker) endEarlier(holder string) {
+// isLater reports whether it runs, and its age shows that it began after a process that has told its own.
+func (r *Reader) isLater(now time.Duration, than *Reader) bool {
+	return r.who.Age > 0 && r.runs(now) && r.startedAt-than.startedAt >= lastWordTakes
+}
+
+// endEarlier ends the process that has the credentials of a later one. Nobody can end one that has others.
+func (w *worker) endEarlier(later *Reader) {
 	for r := range w.processes {
-		if identity.FoldName(r.who.Holder) == holder {
+		if identity.FoldName(r.who.Holder) == identity.FoldName(later.who.Holder) {
 			r.replace()
 			w.board.drop(r)
-			w.replaced = append(w.replaced[max(len(w.replaced)+1-maxReplaced, 0):], r.who.Instance)
+			w.refuse(r.who.Instance)
 		}
+	}
+	if !w.owns(later) || later.isInside() || later.who.Instance == w.latest {
+		return
+	}
+	// The last one from before the node's start is the earlier, unless an age can yet show otherwise.
+	if w.latest != 0 && later.who.Age == 0 {
+		w.refuse(w.latest)
+	}
+	w.latest = later.who.Instance
+	w.board.changed.Raise()
+}
+
+func (w *worker) refuse(instance uint64) {
+	if !slices.Contains(w.replaced, instance) {
+		w.replaced = append(w.replaced[max(len(w.replaced)+1-maxReplaced, 0):], instance)
 	}
 }
 
@@ -159,7 +181,7 @@ func (w *worker) dropOneBetweenCalls() {
 
 // hear takes a sign of life of one of its processes. w may be nil.
 func (w *worker) hear(now time.Duration, r *Reader) {
-	if w == nil || !w.list() {
+	if w == nil || !w.listOrQueue() {
 		return
 	}
 	if !w.Held {
@@ -210,6 +232,7 @@ func (w *worker) share() {
 // list has the node miss the worker from now on, and reports whether there is room for that.
 func (w *worker) list() bool {
 	if b := w.board; !w.listed && b.listed < MaxWorkers {
+		w.leaveQueue()
 		w.listed = true
 		b.listed++
 		b.changed.Raise()
@@ -223,6 +246,7 @@ func (w *worker) retire(now time.Duration) {
 		w.board.listed--
 		w.board.changed.Raise()
 	}
+	w.leaveQueue()
 	w.Roll, w.listed, w.newest = Roll{}, false, nil
 	w.keys, w.declaredKeys = nil, nil
 	for r := range w.processes {
@@ -231,13 +255,24 @@ func (w *worker) retire(now time.Duration) {
 	w.sweep(now)
 }
 
-// sweep drops the processes that have ended. A listed worker keeps its last, for its position.
-func (w *worker) sweep(now time.Duration) {
+// heedSilent takes the signs of life of processes that make no call.
+func (w *worker) heedSilent(now time.Duration) {
 	for r := range w.processes {
 		if r.isInside() && r.open > 0 && !r.noted { // It makes no further call, and its life is certain.
 			w.hear(now, r)
 		}
+		if !w.Shared() && r != w.newest && r.lingers() && w.showsSharing(now, r) {
+			w.share()
+		}
 	}
+}
+
+// sweep drops the processes that have ended. A worker that is missed keeps its last, for its position.
+func (w *worker) sweep(now time.Duration) {
+	if w.queued && w.list() {
+		w.board.announce()
+	}
+	w.heedSilent(now)
 	var last *Reader
 	running := 0
 	for r := range w.ownProcesses {
@@ -249,12 +284,12 @@ func (w *worker) sweep(now time.Duration) {
 		}
 	}
 	for r := range w.processes {
-		if !r.runs(now) && (r != last || running > 0 || !w.listed) {
+		if !r.runs(now) && (r != last || running > 0 || !w.isMissed()) && (w.Shared() || !r.lingers()) {
 			w.board.drop(r)
 		}
 	}
 	assert.That(w.id == "" || !w.Held || running <= 1, "a worker with an id has one process at a time")
-	if names := w.board.workers; !w.listed && len(w.processes) == 0 {
+	if names := w.board.workers; !w.isMissed() && len(w.processes) == 0 {
 		delete(names[w.name], w.id)
 		if len(names[w.name]) == 0 {
 			delete(names, w.name)
