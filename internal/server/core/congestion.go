@@ -37,7 +37,7 @@ type congestion struct {
 	// lookedAt and until are by the machine's clock.
 	lookedAt, until time.Duration
 	carried         estimate.Rate
-	// heldBack says that a message was not sent behind another, so that short queues are no sign of room.
+	// heldBack says that a control message was not sent behind another, so that a short queue on that connection is no sign of room.
 	heldBack bool
 	nextAt   map[subject]time.Time
 }
@@ -49,8 +49,8 @@ func newCongestion() congestion {
 func (c *congestion) observe(now time.Duration, found sight) {
 	c.lookedAt = now
 	c.carried.Add(now, float64(found.carriedBytes))
-	if found.clogged || found.carriedBytes > 0 && c.heldBack {
-		c.until, c.heldBack = now+congestedFor, false
+	if found.clogged {
+		c.until = now + congestedFor
 	}
 }
 

@@ -100,7 +100,6 @@ func (l *links) read(conn *transport.Conn, dialed bool) error {
 		if err != nil {
 			return err
 		}
-		l.peers[conn.Peer().Core].arrived.Store(true)
 		message, err := paxos.Decode(frame)
 		if errors.Is(err, codec.ErrUnknownKind) {
 			continue

@@ -20,6 +20,8 @@ type outflow struct {
 	given uint64
 	// flowing says that the peer acknowledged something between the last two looks.
 	flowing bool
+	// behind says that some of what waited at the look before the last had not left by the last.
+	behind  bool
 	waiting []waiting
 }
 
@@ -33,7 +35,7 @@ type waiting struct {
 // sight is what a look has found since the one before.
 type sight struct {
 	carriedBytes uint64
-	// clogged says that bytes which waited then are still waiting, though others have got through.
+	// clogged says that bytes get through, and that it has fallen behind at two looks. One that has just died does at one.
 	clogged bool
 }
 
@@ -51,7 +53,8 @@ func (o *outflow) look(now time.Duration, conn *transport.Conn) sight {
 	acknowledged, left := o.forgetSent()
 	found := sight{carriedBytes: acknowledged - min(o.acknowledged, acknowledged)}
 	o.flowing = found.carriedBytes > 0
-	found.clogged = o.flowing && left < o.given
+	found.clogged = o.flowing && o.behind && left < o.given
+	o.behind = left < o.given
 	o.lookedAt, o.acknowledged, o.given = now, acknowledged, o.end()
 	return found
 }

@@ -56,8 +56,6 @@ type peer struct {
 	dialTime atomic.Int64
 	// needed says that nothing can be decided until more cores are reached.
 	needed atomic.Bool
-	// arrived says that a message has come from it since watch last looked.
-	arrived atomic.Bool
 	// expendable says that the place is empty, or about to be.
 	expendable atomic.Bool
 
@@ -67,7 +65,6 @@ type peer struct {
 	congestion          congestion
 	stuckDoublings      int
 	heardAt, replacedAt time.Duration
-	arrivedAt           time.Duration
 
 	mu      sync.Mutex // guards inbound, problem and held
 	inbound []*transport.Conn

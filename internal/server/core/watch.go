@@ -13,7 +13,7 @@ import (
 // that gets nothing through for this long, or for this many times what its dial
 // took, is replaced. One that is only slow may look the same, and replacing it wastes
 // all that it has sent of a frame. So each time that a connection is replaced
-// although its peer is in reach, the next gets twice as long. On a congested link each gets the longest time.
+// although its peer hears this core, the next gets twice as long. On a congested link each gets the longest time.
 const minStuckFor, stuckDials, mostStuckDoublings = stream.DeliveryDeadline / 2, 4, 4
 
 var errStuck = errors.New("nothing gets through")
@@ -46,13 +46,8 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 	if heard {
 		p.heardAt = now
 	}
-	if p.arrived.Swap(false) {
-		p.arrivedAt = now
-	}
 	usage, idle := flow.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
 	patience := max(minStuckFor, stuckDials*usage.DialTime)
-	// TCP brings nothing from the peer unless packets get there too.
-	reached := now-p.arrivedAt < patience
 	if p.congestion.observe(now, sight{}); p.congestion.lasts() {
 		patience <<= mostStuckDoublings
 	}
@@ -65,14 +60,16 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 			s.watched, s.sent, s.workedAt = conn, 0, now
 		}
 		found := s.outflow.look(now, conn)
+		if s == p.control && found.carriedBytes > 0 {
+			found.clogged, p.congestion.heldBack = found.clogged || p.congestion.heldBack, false
+		}
 		p.congestion.observe(now, found)
 		sent, queued := conn.Sent(), conn.Queued() > 0
-		moved := !queued || sent != s.sent || found.carriedBytes > 0
-		if found.clogged || moved && (heard || reached && s != p.control) {
+		if found.clogged || heard && (!queued || sent != s.sent || found.carriedBytes > 0) {
 			s.workedAt = now
 		}
 		switch {
-		case !reached && now-max(s.workedAt, p.heardAt) > patience:
+		case now-max(s.workedAt, p.heardAt) > patience:
 			conn.Reset(errStuck)
 		case now-s.workedAt > patience<<p.stuckDoublings:
 			conn.Reset(errStuck)
