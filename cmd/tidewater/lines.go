@@ -105,9 +105,9 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 				err = errWideText
 			case decoded && bytes.ContainsRune(line, utf8.RuneError):
 				err = errBadUTF16
-			case decoded && bytes.ContainsRune(line, narrowCRLF):
+			case decoded && narrowEnd.Match(line):
 				err = errMixedText
-			case first && bytes.IndexByte(line, '\r') >= 0 && isText(line):
+			case first && bytes.IndexByte(line, '\r') >= 0 && (isText(line) || ends.atEnd && utf8.Valid(line)):
 				err = errBareCR
 			}
 			if !yield(line, err) || err != nil {
@@ -122,15 +122,15 @@ func linesUpTo(r io.Reader, maxBytes int) iter.Seq2[[]byte, error] {
 	}
 }
 
-// narrowCRLF is what a line end of one byte a character turns into in UTF-16. Unicode has no such character.
-const narrowCRLF = '\u0a0d'
+// narrowEnd is what ASCII text with a last CRLF or LF turns into, if it is read as UTF-16.
+var narrowEnd = regexp.MustCompile(`\x{0a0d}|[\x{2020}-\x{7e7e}][\x{0a20}-\x{0a7e}]$`)
 
 // lineEnds splits an input, and drops what tools put around a line of text: the mark of a file that was
 // appended, more CRs in a file of CRLF, and the Ctrl-Z at the end of files that Windows has joined.
 type lineEnds struct {
 	failed func() error
-	// crlf says that the last line with an end had CRLF.
-	crlf bool
+	// crlf says that the last line with an end had CRLF, and atEnd that the latest line had no end.
+	crlf, atEnd bool
 }
 
 func (e *lineEnds) split(data []byte, atEOF bool) (advance int, line []byte, _ error) {
@@ -144,10 +144,13 @@ func (e *lineEnds) split(data []byte, atEOF bool) (advance int, line []byte, _ e
 	case e.crlf && string(data) == "\x1a":
 		return len(data), nil, nil
 	default:
-		advance = len(data)
+		advance, e.atEnd = len(data), true
 	}
 	bare := bytes.TrimPrefix(line, []byte("\ufeff"))
 	if e.crlf {
+		if e.atEnd {
+			bare = bytes.TrimSuffix(bare, []byte("\x1a"))
+		}
 		bare = bytes.TrimRight(bare, "\r")
 	}
 	if len(bare) < len(line) && isText(bare) {

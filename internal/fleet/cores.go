@@ -23,6 +23,8 @@ type coreBook struct {
 	aliases []string
 	// reached are the seeds at which a core has answered this node's own dial.
 	reached []string
+	// hubs are the seeds at which a receiver has answered that dial.
+	hubs []string
 	// last is where one answered last.
 	last string
 }
@@ -38,6 +40,21 @@ func (b *coreBook) noteRumor(cores []string) {
 	if isListOfCores(cores) {
 		b.rumored = cores
 	}
+}
+
+// noteReceiver takes an address at which one has answered this node's own dial.
+func (b *coreBook) noteReceiver(address string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if slices.Contains(b.seeds, address) {
+		b.hubs = union(b.hubs, []string{address})
+	}
+}
+
+func (b *coreBook) listedHubs() []string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.hubs
 }
 
 // noteCore takes the address of a core that has answered, and the list that it has told, if any.

@@ -74,6 +74,10 @@ func (r *Reporter) Close() {
 // Cores returns the cores' addresses, as far as they are known.
 func (r *Reporter) Cores() []string { return r.cores.known() }
 
+// Carriers returns the receivers that may be asked for a tunnel: some neighbors, and the seeds that have proved to be receivers.
+// Gossip chooses its neighbors for the stream, so none of those need have a way to a core.
+func (r *Reporter) Carriers(neighbors []string) []string { return union(neighbors, r.cores.listedHubs()) }
+
 // Standing says whether a tunnel may lead to an address.
 func (r *Reporter) Standing(address string) tunnel.Standing { return r.cores.standing(address) }
 
@@ -168,6 +172,9 @@ func (r *Reporter) awaitPoll(ctx context.Context, address string) (polling, erro
 	err = p.receive(p.first)
 	if err == nil && p.Peer().Role != identity.Core {
 		r.cores.noteRumor(p.first.GetCores())
+		if !tunnel.IsCarried(p.RemoteAddr()) {
+			r.cores.noteReceiver(address)
+		}
 		err = errNoCore
 	}
 	if err != nil {

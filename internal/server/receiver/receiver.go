@@ -75,12 +75,12 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	uplink := known.loadUplink()
 	var reporter *fleet.Reporter // set before the node serves
 	var r *relay.Relay
-	started := make(chan struct{}) // the relay may dial before it is returned
+	started := make(chan struct{}) // the relay and the reporter may dial before they are returned
 	toCores := &tunnel.Dialer{
 		Network: n.Network(),
 		Carriers: func() []string {
 			<-started
-			return r.Carriers()
+			return reporter.Carriers(r.Carriers())
 		},
 		Open: func(ctx context.Context, carrier string) (*transport.Conn, error) {
 			return n.Dial(ctx, carrier, node.Tunnel)
@@ -95,7 +95,6 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		n.Close()
 		return nil, err
 	}
-	close(started)
 	if config.Watch != nil {
 		config.Watch(r.Counters)
 	}
@@ -123,6 +122,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 			tell()
 		}
 	})
+	close(started)
 	heads.HTTP, heads.Cores = reporter.Current.HTTP, reporter.Current.Nodes
 	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.Standing, mostTunnels(limits)).Serve)
 	if config.Mount != nil {

@@ -68,3 +68,29 @@ func TestAHubsAddressForACoreLeadsToNoServiceOfADepot(t *testing.T) {
 		}
 	})
 }
+
+func TestADepotReachesTheCoresByAHubThatHasCalledItFirst(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := coretest.Start(t)
+		hub := startHub(t, c, "hub")
+		network, config := wallAround(c.Network, hub.Addr()), c.ReceiverConfig("depot")
+		config.Seeds = []string{hub.Addr()}
+		depot, err := tidewater.StartReceiver(t.Context(), config, coretest.ReceiverOn(network))
+		check(t, err)
+		t.Cleanup(func() { check(t, depot.Close()) })
+		time.Sleep(10 * time.Second)
+		readsCurrent(t, depot, submit(t, c, 1))
+
+		network.shut.Store(true)
+		check(t, hub.Close())
+		config = c.ReceiverConfig("hub")
+		config.Listen, config.Seeds = hub.Addr(), append([]string{depot.Addr()}, c.Addresses...)
+		back, err := tidewater.StartReceiver(t.Context(), config, coretest.ReceiverOn(c.Network))
+		check(t, err)
+		t.Cleanup(func() { check(t, back.Close()) })
+		time.Sleep(10 * time.Second)
+		network.shut.Store(false)
+		time.Sleep(30 * time.Second)
+		readsCurrent(t, depot, submit(t, c, 1))
+	})
+}

@@ -15,6 +15,8 @@ type wall struct {
 	routes map[string]string
 	// moves counts the changes of the public address.
 	moves atomic.Int32
+	// shut drops every call while it is set.
+	shut atomic.Bool
 }
 
 func wallAround(network transport.Network, allowed ...string) *wall {
@@ -26,7 +28,7 @@ func wallAround(network transport.Network, allowed ...string) *wall {
 }
 
 func (w *wall) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if w.routes[address] == "" {
+	if w.routes[address] == "" || w.shut.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}

@@ -14,4 +14,6 @@
 
 A line may be any bytes, so nothing is dropped from one that has control bytes. A CR within a later line stays, as does a last CR in a file of LF.
 
+**The first fix made one case worse,** as a second tester found: a file of CR with a control byte in it passed as one command, which had been refused. Both conditions now stand. That tester also found LF after UTF-16, and a Ctrl-Z right after the last command.
+
 **Cost.** A first line of text with a CR in it needs `--json`. **Tests:** `TestLinesAreReadAsSavedOrRefused`, `TestJavaReadsTheCredentials`, `TestOrdersInUTF16AreRefused`.
