@@ -134,6 +134,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	var saving sync.WaitGroup
+	saving.Go(func() { logWhileAlone(life, n.Logger(), n.Status) })
 	saving.Go(func() { known.keepSaving(life) })
 	saving.Go(func() { known.keepUplink(life, uplink, r.Uplink) })
 	saving.Go(func() { known.keepNames(life, n.Name(), names, r.Progress()) })
