@@ -213,11 +213,8 @@ func (k *Keeper) ask(ctx, life context.Context, peers []member, missing int, r r
 	var failures []error
 	var enough <-chan struct{}
 	for range peers {
-		switch k.Tasks.Select(arrived, enough, ctx.Done()) {
-		case 1:
-			return nil
-		case 2:
-			return ctx.Err()
+		if answered, err := k.awaitAnswer(ctx, peers, arrived, enough); !answered {
+			return err
 		}
 		err := <-results
 		if err != nil {
@@ -235,6 +232,26 @@ func (k *Keeper) ask(ctx, life context.Context, peers []member, missing int, r r
 		return fmt.Errorf("no majority of the cores has agreed: %w", errors.Join(failures...))
 	}
 	return nil
+}
+
+// awaitAnswer waits for one of some peers, unless it has waited enough. It gives up once one of them is no member
+// any more, since a core that has been removed may never be done, and those that have taken its place were not asked.
+func (k *Keeper) awaitAnswer(ctx context.Context, peers []member, arrived, enough <-chan struct{}) (answered bool, _ error) {
+	for {
+		waiting, cancel := k.Tasks.WithTimeout(ctx, patience, nil)
+		ready := k.Tasks.Select(arrived, enough, waiting.Done())
+		cancel()
+		switch {
+		case ready < 2:
+			return ready == 0, nil
+		case ctx.Err() != nil:
+			return false, ctx.Err()
+		}
+		members := k.otherMembers()
+		if slices.ContainsFunc(peers, func(peer member) bool { return !slices.Contains(members, peer) }) {
+			return false, errors.New("no majority of the cores has agreed: the cores have changed meanwhile")
+		}
+	}
 }
 
 // hold gets a good copy of a snapshot onto this core's disk. It tries the given peers first.
