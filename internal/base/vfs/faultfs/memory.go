@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 	"syscall"
 	"time"
 
@@ -55,7 +54,7 @@ func FailSync(after int, fatal bool) func(Op, string) error {
 // Memory is a file system in memory that knows what is durable. Given the same
 // calls and random source, it does the same.
 type Memory struct {
-	mu       sync.Mutex // Guards all fields, and every inode.
+	mu       lock // Guards all fields, and every inode.
 	rng      *rand.Rand
 	names    map[string]*inode // As programs see them.
 	durable  map[string]*inode // As of each folder's last SyncDir.
@@ -82,10 +81,12 @@ func (c nameChange) apply(names map[string]*inode) {
 
 // NewMemory returns an empty file system whose faults are drawn from rng.
 func NewMemory(rng *rand.Rand) *Memory {
-	return &Memory{
+	m := &Memory{
 		rng: rng, capacity: math.MaxInt64,
 		names: map[string]*inode{}, durable: map[string]*inode{}, locked: map[string]bool{},
 	}
+	m.mu.freed.L = &m.mu.mu
+	return m
 }
 
 // SetHook has hook called before each operation that changes the disk. If it
