@@ -13,4 +13,6 @@
 
 **Not covered.** A depot that lists only cores which it cannot dial, and was found by a hub.
 
+The tester's first script passes. In its second, of 45 depots that reach each other, none was silent, but one failed a current read, on busy processors. That was not traced: a depot may spend its turns on neighbors.
+
 **Test.** `TestADepotReachesTheCoresByAHubThatHasCalledItFirst`. No byte of gossip has changed.
