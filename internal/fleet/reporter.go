@@ -76,7 +76,9 @@ func (r *Reporter) Cores() []string { return r.cores.known() }
 
 // Carriers returns the receivers that may be asked for a tunnel: some neighbors, and the seeds that have proved to be receivers.
 // Gossip chooses its neighbors for the stream, so none of those need have a way to a core.
-func (r *Reporter) Carriers(neighbors []string) []string { return union(neighbors, r.cores.listedHubs()) }
+func (r *Reporter) Carriers(neighbors []string) []string {
+	return union(neighbors, r.cores.listedHubs())
+}
 
 // Standing says whether a tunnel may lead to an address.
 func (r *Reporter) Standing(address string) tunnel.Standing { return r.cores.standing(address) }

@@ -50,6 +50,7 @@ func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer f
 	for c := range record.Core(record.MaxCores) {
 		if c != n.Credentials().Self().Core {
 			l.peers[c] = newPeer(n, c, widths, l.read)
+			l.peers[c].self = n.Credentials().Self().Core
 			l.others |= paxos.Only(c)
 		}
 	}

@@ -117,7 +117,7 @@ type socket struct {
 
 func newPeer(n *node.Node, place record.Core, widths []int, read func(*transport.Conn, bool) error) *peer {
 	p := &peer{node: n, read: read, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: flow.NewWidth(widths...)}
-	p.self, p.congestion = n.Credentials().Self().Core, newCongestion()
+	p.congestion = newCongestion()
 	for i := range p.payload {
 		p.payload[i] = &socket{protocol: node.Payload, number: i, retry: wake.New()}
 	}
