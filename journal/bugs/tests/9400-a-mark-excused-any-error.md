@@ -23,3 +23,6 @@ Four marks also had no ceiling, and the lab's excused a receiver that never reac
 | The lab's thin link, 75 s | 26 s, on saturated processors | A whole copy for each node behind the link. No node may fail to reach the end |
 
 `knownbug.Limit` is gone. Its four tests show bugs that had been renamed and not fixed, so they are known issues again.
+
+**The second reading.** A reviewer found every mark as strict as before, or stricter, and had two objections to the crowd's. Its ceiling is above the 512 MiB that operators were told to provide, which 439 came too near.
+And under the race detector it checks nothing. That is so: there the test is for races, and the run without it holds the ceiling.

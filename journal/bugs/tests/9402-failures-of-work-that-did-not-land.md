@@ -33,3 +33,8 @@ No limit on the product has changed.
 The core asks the others whether they can refill it, with the 1.5 s of any survey. Without an answer it logs that it waits, and asks again a second later, which is right. The test gives up at that line.
 So two handshakes that take 1.5 s would fail it. That is by reading: it passed 8 runs of 8 under the race detector on four busy processors. The test is unchanged.
 It failed beside the race detector's runs of every other package, and those now [run apart](../../decisions/9403-what-ci-runs-side-by-side.md).
+
+## The second reading
+
+A reviewer who did not write these changes compared them with daa1a262. The recorder's limits are unchanged. The archive's old check was wrong, and the new one is as strict. The lab's "exactly one" was wrong during
+an election, the count by ballots is exact, and the 8 s are time to set up.
