@@ -154,7 +154,7 @@ func newFleet(s *scenario.Scenario, options Options) (*fleet, error) {
 	}
 	f := &fleet{
 		scenario: s, options: options, world: scenario.NewWorld(s), named: map[string]*node{},
-		random: rand.New(rand.NewPCG(uint64(s.Seed), 0)), undo: map[int]scenario.Change{}, tally: newTally(),
+		random: rand.New(rand.NewPCG(uint64(s.Seed), harmless.redraw<<32)), undo: map[int]scenario.Change{}, tally: newTally(),
 	}
 	f.booted = max(leastBoot, bootEach*time.Duration(len(f.world.Members())-s.Load.Clients))
 	f.start = f.booted + max(leastBoot, f.booted/2) + s.Warmup

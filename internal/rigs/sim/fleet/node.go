@@ -266,7 +266,11 @@ func (n *node) Send(conn gossip.Conn, message gossip.Message) {
 			return
 		}
 	}
-	n.send(conn, frame{message: message, bytes: len(f.wire)})
+	bytes := len(f.wire)
+	if _, greets := message.(*gossip.Hello); greets {
+		bytes += harmless.padding
+	}
+	n.send(conn, frame{message: message, bytes: bytes})
 }
 
 // SendPiece implements gossip.Actions.
