@@ -45,8 +45,17 @@ func TestTrimSaysWhomItStrandsAndAsksOnATerminal(t *testing.T) {
 	}
 	expect("no", true, false, "no application has published a snapshot", "--before", "3")
 	awaitBilling := func(listed bool) {
-		for ctx := testContext(t); strings.Contains(succeeds(t, "", in("status", "--fleet", "--json")...), "billing") != listed && ctx.Err() == nil; {
-			time.Sleep(10 * time.Millisecond)
+		t.Helper()
+		for ctx := testContext(t); ; time.Sleep(10 * time.Millisecond) {
+			var status map[string]any
+			equal(t, "the error of reading the status", json.Unmarshal([]byte(succeeds(t, "", in("status", "--fleet", "--json")...)), &status), nil)
+			delete(status["fleet"].(map[string]any), "late") // Past spells name a worker even after it is retired.
+			if strings.Contains(fmt.Sprint(status), "billing") == listed {
+				return
+			}
+			if ctx.Err() != nil {
+				t.Fatalf("waited in vain until billing is listed (%t): %v", listed, status)
+			}
 		}
 	}
 	awaitBilling(true)
