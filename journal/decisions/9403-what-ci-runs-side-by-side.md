@@ -17,7 +17,26 @@
 | The race detector's tests in virtual time beside real nodes, at a low priority | Their packages also have tests in real time, which would starve (journal 0600) |
 | The simulators beside real nodes, at a low priority | Not tried. It would save most. But a priority holds only within the guest, and the worst runs had both a full machine and much stolen time |
 | Keep each step's verdict under a hash of its inputs | CI runs in a fresh clone, and a kept pass is what journal 9401 is about |
-| **The simulators and lint under `SCHED_IDLE`, beside the tests that start no nodes. Real nodes run apart from all that only computes** | The tails are filled, and real nodes have less beside them than before |
+| **The simulators and lint under `SCHED_IDLE`, beside the tests that start no nodes. Real nodes run apart from all that only computes** | Real nodes have less beside them than before |
+
+## The first run
+
+| step | s | processor, s | what it waited for |
+|---|---|---|---|
+| `plain` | 272 | 3,300 | A wait of 180 s in one test (journal 9405) |
+| `long` | 148 | 1,700 | internal/server/core |
+| `race` | 633 | 6,400 | 300 s for the store's package, on one processor, and then a test that hung |
+| The simulators and lint, meanwhile | 713 | 14,500 | |
+| `processes` | 279 | 3,600 | The same wait of 180 s |
+| `race_processes` | 374 | 3,000 | The same, on a machine that was no longer idle |
+
+That is 1,706 s before the timed step, so it was **slower than before**. My guess that the simulators would fill every tail was wrong: they were done before the race detector's tests in virtual time began.
+Those now start beside the store's package, and the wait is mended.
+
+`processes` reached a load of 340, since each of its five packages claims 24 processors. It now runs two packages at a time. One pool of 32 for all would be stricter, but
+the tests claim about three times what they use, so it would take minutes more. I did not try it.
+
+## The scripts
 
 A step fails unless it records that it has passed, so a job that is killed cannot be overlooked (`TestARunFailsUnlessEveryJobPasses`).
 Each job prints its processor time, and the run prints the most disk that it held.
