@@ -34,7 +34,7 @@ That is 1,706 s before the timed step, so it was **slower than before**. My gues
 Those now start beside the store's package, and the wait is mended.
 
 `processes` reached a load of 340, since each of its five packages claims 24 processors. It now runs two packages at a time. One pool of 32 for all would be stricter, but
-the tests claim about three times what they use, so it would take minutes more. I did not try it.
+the tests claim up to three times what they use, so it would take minutes more. I did not try it.
 
 ## The scripts
 
