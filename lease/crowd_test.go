@@ -92,9 +92,9 @@ func BenchmarkAStandbyGivesUp(b *testing.B) {
 // Each round is one attempt, granted and withdrawn, at a table that has seen so many before.
 func BenchmarkAnAttemptAfterMany(b *testing.B) {
 	ids := map[string]func(n int) string{
-		"version 4":          func(int) string { return fmt.Sprintf("%08x-0000-4000-8000-%012x", rand.Uint32(), rand.Int64N(1<<48)) },
-		"version 7":          func(n int) string { return dated(n, n) },
-		"version 7, delayed": func(n int) string { return dated(n-rand.IntN(lease.MaxEnded/2), n) },
+		"version 4":                     func(int) string { return fmt.Sprintf("%08x-0000-4000-8000-%012x", rand.Uint32(), rand.Int64N(1<<48)) },
+		"version 7":                     func(n int) string { return dated(n, n) },
+		"version 7 beside a fast clock": func(n int) string { return dated(n+n%3/2*hour, n) },
 	}
 	for kind, id := range ids {
 		for _, past := range []int{100, lease.MaxEnded, 10 * lease.MaxEnded} {

@@ -44,6 +44,7 @@ type Server struct {
 	config Config
 	// cutOff is set while the Server has a table, and reaches no core. Calls still wait, in case one comes back.
 	cutOff atomic.Bool
+	door   door
 
 	mu      sync.Mutex // guards the fields below
 	current *spell
@@ -84,7 +85,7 @@ var (
 
 // New returns a Server that refuses calls until it runs.
 func New(config Config) *Server {
-	s := &Server{config: config, cores: config.Cores}
+	s := &Server{config: config, cores: config.Cores, door: make(door, maxArrivals)}
 	s.begin(nil, errStarting)
 	return s
 }

@@ -104,6 +104,11 @@ func (s service) Acquire(ctx context.Context, request *connect.Request[v1.Acquir
 		ctx = forWaiter(ctx, w)
 	}
 	return change(ctx, s, r.GetName(), func(ctx context.Context, t *table) (*v1.AcquireResponse, error) {
+		ctx, err := s.door.enter(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer arrived(ctx)
 		grant, err := t.leases.Claim(ctx, claim)
 		// The wait was measured by this machine's clock, which may drift against the caller's.
 		waited := time.Duration(float64(grant.Asked.Sub(w.came)) * (1 - 2*tidewater.MaxLeaseDrift)).Truncate(time.Millisecond)

@@ -51,10 +51,12 @@ func forWaiter(ctx context.Context, w *waiter) context.Context {
 type forLiveCallers struct{ *replica.Replica[error] }
 
 func (r forLiveCallers) SubmitKeyed(ctx context.Context, key string, data []byte) (replica.Result[error], error) {
+	defer arrived(ctx)
 	if spell, ok := ctx.Value(spellKey{}).(*spell); ok && spell.life.Err() != nil {
 		return replica.Result[error]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, context.Cause(spell.life))
 	}
 	for isSilent(ctx) {
+		arrived(ctx)
 		if err := wake.After(ctx, transport.ProbeEvery/4); err != nil {
 			return replica.Result[error]{}, fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
 		}
