@@ -662,14 +662,17 @@ type Subscriber struct {
 	Worker string `protobuf:"bytes,6,opt,name=worker,proto3" json:"worker,omitempty"`
 	// Tells apart processes: a random number that each draws at its start.
 	Instance uint64 `protobuf:"varint,2,opt,name=instance,proto3" json:"instance,omitempty"`
-	// How long ago the process drew its instance. Without it, a node that has restarted takes the process of a worker
-	// that calls last for the later one.
+	// How long ago the process drew its instance. Without it, a node that has restarted without a data folder takes the
+	// process of a worker that calls last for the later one.
 	AgeMs uint64 `protobuf:"varint,7,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Set at a node that only stands in for the worker's own. The worker goes on calling Report at its own.
 	Guest bool `protobuf:"varint,3,opt,name=guest,proto3" json:"guest,omitempty"`
-	// Set by a guest until its own node has answered it. Await and a retention then wait for it here, also after it has
-	// ended, until it makes a call here with guest and without this.
+	// Set by a guest until its own node has answered a Report without undeclared. Await and a retention then wait for it
+	// here, also after it has ended, until it makes a call here with guest and without this.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
+	// For a guest with an id and an age: a hash of its own node's address, and of the machine on which that address has its meaning.
+	// Of two processes that give the same from one IP address, the calls of the earlier fail with ABORTED here too.
+	Home uint64 `protobuf:"fixed64,8,opt,name=home,proto3" json:"home,omitempty"`
 	// For a worker without an id that asks for all keys, and applies only some: the prefixes of those.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
@@ -748,6 +751,13 @@ func (x *Subscriber) GetStray() bool {
 		return x.Stray
 	}
 	return false
+}
+
+func (x *Subscriber) GetHome() uint64 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
 }
 
 func (x *Subscriber) GetApplies() []string {
@@ -846,7 +856,9 @@ func (x *ReportRequest) GetLast() bool {
 }
 
 type ReportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by a worker's own node while it does not know that the cores wait for the worker. It may be cut off, or have no room.
+	Undeclared    bool `protobuf:"varint,1,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +891,13 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
 	return file_tidewater_v1_subscribe_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReportResponse) GetUndeclared() bool {
+	if x != nil {
+		return x.Undeclared
+	}
+	return false
 }
 
 type NewestSnapshotRequest struct {
@@ -1610,7 +1629,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xd4\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xe8\x01\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1618,7 +1637,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\binstance\x18\x02 \x01(\x04R\binstance\x12\x15\n" +
 	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\x12\x14\n" +
 	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x14\n" +
-	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x18\n" +
+	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x12\n" +
+	"\x04home\x18\b \x01(\x06R\x04home\x12\x18\n" +
 	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +
 	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\xa6\x01\n" +
 	"\rReportRequest\x128\n" +
@@ -1629,8 +1649,11 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\tR\x04keys\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"\x10\n" +
-	"\x0eReportResponse\"9\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"0\n" +
+	"\x0eReportResponse\x12\x1e\n" +
+	"\n" +
+	"undeclared\x18\x01 \x01(\bR\n" +
+	"undeclared\"9\n" +
 	"\x15NewestSnapshotRequest\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x94\x01\n" +
 	"\x16NewestSnapshotResponse\x122\n" +
