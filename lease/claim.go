@@ -100,11 +100,16 @@ func (c *Client) claim(ctx context.Context, claim Claim) (Grant, error) {
 // commit. A word that waited out an outage would come ahead of the caller's repeat, and cost it its place.
 // Without the word, the roll call finds out whether the caller is still there.
 func (c *Client) leave(ctx context.Context, r request) {
-	prompt, cancel := context.WithTimeout(context.WithoutCancel(ctx), delivery)
-	defer cancel()
-	if c.probe(prompt, r.Name) {
+	if c.commitsWithin(context.WithoutCancel(ctx), r.Name, delivery) {
 		c.abandon(request{Op: leave, Name: r.Name, ID: r.ID}, 0, nil)
 	}
+}
+
+// commitsWithin reports whether a request gets its verdict in time, so that the next is unlikely to wait out an outage.
+func (c *Client) commitsWithin(ctx context.Context, name string, limit time.Duration) bool {
+	prompt, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return c.probe(prompt, name) && prompt.Err() == nil
 }
 
 // probe makes a request that changes nothing, and reports whether it has got a verdict. Format 6 calls it invalid.

@@ -265,7 +265,7 @@ func (e *entry) awaitedUntil(id string) (until time.Time) {
 
 // asksLastInFormat6 reports whether a Claim that has failed should ask once more, as one who does not wait. These rules
 // need that of a wait that could outlast no notice, and of one that stays in line, or the next would have to outlast it.
-// An answer that came too late to wait on may have followed an outage, and others go first.
+// An answer that came too late to wait on may have followed an outage, and others go first. So they do if this request would wait one out.
 func (c *Client) asksLastInFormat6(ctx context.Context, claim Claim, r request, waited bool, failure error) (asks bool) {
 	kept, rejected := errors.AsType[*HeldError](failure)
 	if !rejected || kept.Lease.Token != 0 {
@@ -275,5 +275,5 @@ func (c *Client) asksLastInFormat6(ctx context.Context, claim Claim, r request, 
 		asks = !c.table.format7 && (millis(claim.Patience) < r.TurnMillis || claim.ID != "" && waited)
 		return true
 	})
-	return asks
+	return asks && c.commitsWithin(ctx, r.Name, c.turn())
 }

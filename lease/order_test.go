@@ -259,7 +259,7 @@ func TestAttemptsThatWaitAsLongAsATurnKeepNoNameFromTheNext(t *testing.T) {
 }
 
 func TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter(t *testing.T) {
-	simulateKnownIn6(t, "late came first", func(t *testing.T, s *simulated, _ *lease.Client) error {
+	simulate(t, func(t *testing.T, s *simulated, _ *lease.Client) {
 		s.queueDeadWaiter(1)
 		s.queueDeadWaiter(2)
 		time.Sleep(time.Hour)
@@ -273,9 +273,8 @@ func TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter(t *testing.T) {
 		synctest.Wait()
 		late := lease.NewClient(outage{s, from, from.Add(8 * time.Second)}, &s.table)
 		if grant, err := late.Claim(t.Context(), lease.Claim{Name: "route", Holder: "late", TTL: time.Hour, ID: "late", Patience: 2 * time.Second}); err == nil {
-			return fmt.Errorf("%s came first", grant.Holder)
+			t.Errorf("%s came first", grant.Holder)
 		}
-		return nil
 	})
 }
 

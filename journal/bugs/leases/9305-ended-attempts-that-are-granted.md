@@ -18,4 +18,8 @@ Two such sets share a state, and an id that is in only one of them gets the wron
 
 **Format 6** has the verdicts of v0.5.0, whose replicas run beside these during an upgrade. Other verdicts would give a name two holders, which is worse than any of these faults. They end when format 6 only replays.
 
+**One was not the table's after all.** A review of this argument saw that the request which passes earlier waiters after an outage is the client's own last one, which it had sent into the outage.
+It now sends that only if a request that changes nothing gets its verdict within a turn, as it does [`leave`](9301-an-outage-reordered-the-services-line.md). That costs one command, and an outage that begins between the two can still hold it up.
+`TestAWaitThatEndsInAnOutagePassesNoEarlierWaiter` is strict in both formats. Callers who hang up could be mended only by a withdrawal, which would end an attempt that its caller may repeat.
+
 **Tests.** `TestAnAttemptWithoutADateIsNeverGrantedAfterItsEnd`, and those that call `onlyInFormat6` or `simulateKnownIn6`.
