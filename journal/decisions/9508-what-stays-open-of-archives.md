@@ -1,6 +1,6 @@
 # What stays open of archives, and why
 
-Each argument below was written earlier by somebody else, and read again against the code.
+The arguments on clones and on `finalize --check` are earlier ones, which somebody who had not written them has read against the code. That on full disks is new.
 
 ## A clone that is written first
 

@@ -14,8 +14,12 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// maxProblemBytes is how much of a problem's text goes into the metadata.
-const maxProblemBytes = 500
+const (
+	// maxProblemBytes is how much of a problem's text goes into the metadata.
+	maxProblemBytes = 500
+	// callOffPatience is for a call that ends a waiting trim, which takes the core some twenty rounds of agreement.
+	callOffPatience = 3 * patience
+)
 
 // Registry is a cluster's archive.Registry, for the archive at one location.
 type Registry struct {
@@ -192,7 +196,7 @@ func (r *Registry) Confirm(ctx context.Context, q metadata.Question, found archi
 
 // CancelTrim calls off a trim that waits for the archive's writer. It returns that one's index, or 0 if there is none.
 func (c *Cluster) CancelTrim(ctx context.Context) (before uint64, _ error) {
-	response, err := call(ctx, c, patience, &v1.CancelTrimRequest{}, service.CancelTrim)
+	response, err := call(ctx, c, callOffPatience, &v1.CancelTrimRequest{}, service.CancelTrim)
 	return response.GetBeforeIndex(), err
 }
 
@@ -256,7 +260,7 @@ func (r *Registry) NoteCopies(ctx context.Context, id string, copied []stream.Sn
 
 // Release ends an archive's registration.
 func (c *Cluster) Release(ctx context.Context, name string) error {
-	_, err := call(ctx, c, patience, &v1.ReleaseArchiveRequest{Name: name}, service.ReleaseArchive)
+	_, err := call(ctx, c, callOffPatience, &v1.ReleaseArchiveRequest{Name: name}, service.ReleaseArchive)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package archives
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"unicode"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/codec"
@@ -128,7 +130,7 @@ func (s *Service) ConfirmArchive(ctx context.Context, r *connect.Request[v1.Conf
 // CancelTrim implements ArchiveService.
 func (s *Service) CancelTrim(ctx context.Context, _ *connect.Request[v1.CancelTrimRequest],
 ) (*connect.Response[v1.CancelTrimResponse], error) {
-	state, err := s.state(ctx, true)
+	state, err := s.settledState(ctx)
 	before := state.WaitingTrim(s.core.Log.Last())
 	if err == nil {
 		err = s.callOffTrim(ctx, state)
@@ -140,6 +142,22 @@ func (s *Service) CancelTrim(ctx context.Context, _ *connect.Request[v1.CancelTr
 		before = 0
 	}
 	return respond(&v1.CancelTrimResponse{BeforeIndex: before}, err)
+}
+
+// settledState returns the metadata once no change that was under way before the call can still be granted. Every core
+// proposes an operator's trim, and one whose link has stalled cannot take that back. But the cores drop a proposal
+// that a whole metadata.Window of others has overtaken.
+func (s *Service) settledState(ctx context.Context) (metadata.State, error) {
+	const atOnce = 16
+	barriers, live := errgroup.WithContext(ctx)
+	barriers.SetLimit(atOnce)
+	for left := metadata.Window + 1; left > 0 && live.Err() == nil; left-- {
+		barriers.Go(func() error { return s.decide(live, metadata.Barrier{}) })
+	}
+	if err := cmp.Or(barriers.Wait(), ctx.Err()); err != nil {
+		return metadata.State{}, err
+	}
+	return s.state(ctx, false)
 }
 
 func (s *Service) callOffTrim(ctx context.Context, state metadata.State) error {
@@ -167,7 +185,7 @@ func (s *Service) ReleaseArchive(ctx context.Context, r *connect.Request[v1.Rele
 	if err := identity.CheckName(name); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	state, err := s.state(ctx, true)
+	state, err := s.settledState(ctx)
 	if _, registered := state.Archives[name]; registered && err == nil {
 		err = s.callOffTrim(ctx, state) // In format 6 the release would not stop a metadata change that is under way.
 	}
