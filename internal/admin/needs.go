@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node/health"
 )
@@ -67,6 +68,9 @@ func (n Node) needOf(subscription string) need {
 	}
 	if n.Detail.NodeStatus == nil || n.State == health.Duplicate {
 		d.why = fmt.Sprintf("its %s is %s", n.Role, n.State)
+	}
+	if subscription == fleet.AnyWorker {
+		d.why = "a restore may have lost its workers: start them, and run tidewater expect with the node's name"
 	}
 	if n.State == health.Duplicate { // The status is that of one process.
 		d.next = 0

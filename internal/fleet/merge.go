@@ -70,7 +70,7 @@ func Merge(answers []*v1.FleetResponse) Picture {
 			subscriptions[key] = 1
 		}
 		for _, receiver := range answer.GetUnheardSinceRestore() {
-			subscriptions[keyOf(receiver, anySubscription)] = 1
+			subscriptions[keyOf(receiver, AnyWorker)] = 1
 		}
 		for core, age := range answer.GetMissingCoreSeconds() {
 			keepLeast(p.MissingCores, core, age)

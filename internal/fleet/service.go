@@ -37,7 +37,7 @@ func (v *View) Fleet(context.Context, *connect.Request[v1.FleetRequest]) (*conne
 	answer := &v1.FleetResponse{
 		Roster: v.entries(roster), CoreSubscriptions: coreSubscriptions(awaited(roster)), MissingCoreSeconds: map[string]float64{},
 		History: []*v1.LagSample{v.openSample(roster)}, Hour: hour, NowMs: time.Now().UnixMilli(),
-		UnheardSinceRestore: unheardSinceRestore(roster, v.countRestores()),
+		UnheardSinceRestore: unvouched(state, v.countRestores()),
 	}
 	for _, sample := range hour.GetSamples() {
 		if sample.GetCore() == v.name && sample.GetFromSeconds() < v.sampleFrom {

@@ -7,13 +7,17 @@ import (
 	"tidewater.example/tidewater/internal/consensus/metadata"
 )
 
-// anySubscription stands for those of a receiver that has not reported since the last restore.
-const anySubscription = "*"
+const (
+	// AnyWorker stands for those that a restore may have taken from the roster.
+	AnyWorker = "*"
+	// anyCore is the node of those at the cores, and at depots that the roster lacks. No node can have that name.
+	anyCore = "(cores)"
+)
 
-// Subscriptions returns the workers that a roster declares, by their node's name in lower case.
-func Subscriptions(roster metadata.Roster, restores uint64) map[string][]string {
+// Subscriptions returns the workers that the roster declares or may lack, by their node's name in lower case.
+func Subscriptions(state metadata.State, restores uint64) map[string][]string {
 	expected := map[string][]string{}
-	for key, m := range roster {
+	for key, m := range state.Roster {
 		node := strings.TrimPrefix(key, corePrefix)
 		if m.Generation.Retired() {
 			continue
@@ -22,20 +26,24 @@ func Subscriptions(roster metadata.Roster, restores uint64) map[string][]string 
 			expected[node] = append(expected[node], strings.TrimPrefix(worker, coreMark))
 		}
 	}
-	for _, receiver := range unheardSinceRestore(roster, restores) {
-		expected[receiver] = append(expected[receiver], anySubscription)
+	for _, node := range unvouched(state, restores) {
+		expected[node] = append(expected[node], AnyWorker)
 	}
 	return expected
 }
 
-func unheardSinceRestore(roster metadata.Roster, restores uint64) (receivers []string) {
-	for name, m := range roster {
-		if !isAtCore(name) && m.Generation.Expected() && max(m.Restores, m.Vouched) < restores {
-			receivers = append(receivers, name)
+// unvouched returns the nodes for whose workers nobody has vouched since the last restore. Await says no for the same.
+func unvouched(state metadata.State, restores uint64) (nodes []string) {
+	for name, m := range state.Roster {
+		if !isAtCore(name) && m.Generation.Expected() && m.Vouched < restores {
+			nodes = append(nodes, name)
 		}
 	}
-	slices.Sort(receivers)
-	return receivers
+	if state.RosterVouched < restores || doubtsCores(state.Roster, restores) {
+		nodes = append(nodes, anyCore)
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // coreSubscriptions takes what awaited returns.

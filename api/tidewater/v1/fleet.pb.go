@@ -73,7 +73,7 @@ type FleetResponse struct {
 	NowMs int64 `protobuf:"varint,22,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	// The subscriptions that are expected at cores, as CORE/NAME with the core's name in lower case.
 	CoreSubscriptions []string `protobuf:"bytes,23,rep,name=core_subscriptions,json=coreSubscriptions,proto3" json:"core_subscriptions,omitempty"`
-	// The expected receivers that have not reported since the last restore, so that their subscriptions are not known.
+	// The nodes of which the last restore may have lost workers. "(cores)" stands for all cores.
 	UnheardSinceRestore []string `protobuf:"bytes,24,rep,name=unheard_since_restore,json=unheardSinceRestore,proto3" json:"unheard_since_restore,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

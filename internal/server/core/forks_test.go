@@ -57,6 +57,7 @@ func (c *cluster) readByJSON(depot *tidewater.Receiver) firstIndexFunc {
 func (c *cluster) restoreAndGoOn(backup faultfs.Snapshot) {
 	c.stop(0)
 	c.restore(backup, 0)
+	c.completeRestore() // or else the retention waits for that
 	c.awaitReady(0)
 	for range 5 {
 		_, err := c.dial().Submit(c.ctx, []byte("new"))

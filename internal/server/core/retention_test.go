@@ -223,6 +223,7 @@ func TestARestoredClusterGoesByItsOwnRetentions(t *testing.T) {
 		c.stop(0, 1, 2)
 		time.Sleep(2 * short.Age)
 		c.restore(backup, 0, 1, 2)
+		c.completeRestore()
 		c.submitApart(c.dial(), 1)
 		c.keepsAll(0, 1, 2)
 		c.retainOnAll(short)
@@ -394,6 +395,7 @@ func TestARetentionWaitsForADepotThatHasNotReportedSinceARestore(t *testing.T) {
 		c.must(depot.Close()) // It may have had any subscription by now.
 		c.stop(0)
 		c.restore(backup, 0)
+		c.completeRestore()
 		c.retainOnAll(store.Retention{Age: 2 * time.Second})
 		c.submitApart(c.dial(), 3)
 		time.Sleep(time.Minute)
@@ -401,7 +403,27 @@ func TestARetentionWaitsForADepotThatHasNotReportedSinceARestore(t *testing.T) {
 		if err := c.callTrim(&v1.TrimRequest{BeforeIndex: 3}); err == nil || !strings.Contains(err.Error(), "depot/*") {
 			t.Errorf("a trim gives %v", err)
 		}
-		c.startDepot("depot", "")
+		c.startDepot("depot", "") // It has restarted, and so recalls no worker.
+		time.Sleep(20 * time.Second)
+		c.check(0, 1)
+		c.expect("depot")
+		c.awaitOldest(0, 4)
+	})
+}
+
+func TestARetentionWaitsForTheWorkersThatARestoreMayHaveLostAtTheCores(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		backup := c.backUp()
+		c.stop(0)
+		c.restore(backup, 0)
+		c.retainOnAll(store.Retention{Age: 2 * time.Second})
+		c.submitApart(c.dial(), 3)
+		for _, step := range []func(){c.expectIssued, c.completeRestore} {
+			time.Sleep(20 * time.Second)
+			c.check(0, 1)
+			step()
+		}
 		c.awaitOldest(0, 4)
 	})
 }

@@ -37,7 +37,7 @@ func (c *Core) checkStrandsNobody(ctx context.Context, r *v1.TrimRequest) error 
 
 // subscriptionsHold returns what a retention must leave to the named subscriptions.
 func (c *Core) subscriptionsHold(ctx context.Context, state metadata.State) retention.Hold {
-	expected := fleet.Subscriptions(state.Roster, c.restores())
+	expected := fleet.Subscriptions(state, c.restores())
 	floor, names := c.surveyCores(ctx, true, c.node.Address()).FirstNeeded(expected, max(state.TrimPoint(), 1))
 	return retention.Hold{Floor: floor, Names: names}
 }
