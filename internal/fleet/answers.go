@@ -84,6 +84,9 @@ func (a *answerer) look() (news map[uint64]*v1.Standing, again <-chan time.Time)
 	news, wait := map[uint64]*v1.Standing{}, lookSeldom
 	for number, q := range a.open {
 		s := a.board.Standing(q.GetName())
+		if q.GetIndex() == 0 { // as before a retirement
+			s.Guests = a.board.Guests(q.GetName())
+		}
 		if s.GetPresent() && !q.reachedBy(s) {
 			wait = lookOften
 		}

@@ -2,6 +2,7 @@ package fleet
 
 // A depot at which a name runs never stops counting. So a core asks before it retires one. If a worker
 // still runs, the name moves to its next expected generation instead, which only clears its record.
+// A worker that reads at a standby while its own node is away could not be declared again, so its retirement is refused.
 
 import (
 	"context"
@@ -25,10 +26,14 @@ func (v *View) spareRunning(ctx context.Context, changes generations) error {
 	depots, roster := map[string][]string{}, v.roster()
 	for key, g := range changes {
 		depot, name, _ := strings.Cut(key, "/")
-		isName := strings.Count(key, "/") == 1
-		if isName && g.Retired() && roster.Of(key).Expected() {
-			name = strings.TrimPrefix(name, coreMark)
+		if name == "" || metadata.IsStray(name) || !g.Retired() || !roster.Of(key).Expected() {
+			continue
+		}
+		name, _, hasID := strings.Cut(strings.TrimPrefix(name, coreMark), "/")
+		if !hasID {
 			depots[name] = append(depots[name], depot)
+		} else if _, asked := depots[name]; !asked { // Only its guests are of interest.
+			depots[name] = nil
 		}
 	}
 	for names := range slices.Chunk(slices.Collect(maps.Keys(depots)), maxAwaits) {
@@ -50,6 +55,9 @@ func (v *View) spareSome(ctx context.Context, changes generations, names []strin
 	began := time.Now()
 	for _, t := range tallies {
 		running, err := v.askWhoRuns(ctx, t, depots[t.Name], began)
+		if err == nil {
+			err = t.checkGuests(ctx, changes, began)
+		}
 		if err != nil {
 			return err
 		}
@@ -103,4 +111,41 @@ func (t *tally) seemsUp(roster metadata.Roster, depot string) bool {
 		at = roster[depot].ReportsTo
 	}
 	return roster[at].Heard == 0 && slices.ContainsFunc(t.cores, func(core *informant) bool { return core.name == at })
+}
+
+// checkGuests fails if some changes retire a worker that reads at a standby, while its own node does not answer.
+func (t *tally) checkGuests(ctx context.Context, changes generations, began time.Time) error {
+	for {
+		guest, standby, heardAll := t.findGuest(changes)
+		switch waited := time.Since(began); {
+		case guest == "" && (heardAll || waited >= graceForNo):
+			return nil
+		case guest != "" && waited >= askFor:
+			return fmt.Errorf("%s still reads at %s: stop it, or restart it with another first address; nothing was changed", guest, standby)
+		}
+		if err := wake.After(ctx, lookOften); err != nil {
+			return err
+		}
+	}
+}
+
+// findGuest returns such a worker, or "", and whether all that were asked have answered.
+func (t *tally) findGuest(changes generations) (guest, standby string, heardAll bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	heardAll = t.heardAllCores()
+	for name, d := range t.depots {
+		for _, w := range d.processes {
+			heardAll = heardAll && w.GetAnswered()
+			for _, key := range w.GetGuests() {
+				node, worker, _ := strings.Cut(key, "/")
+				for _, own := range []string{node, corePrefix + node} {
+					if worker != "" && changes[keyOf(own, worker)].Retired() && !t.depots[own].isHeard() {
+						guest, standby = key, strings.TrimPrefix(name, corePrefix)
+					}
+				}
+			}
+		}
+	}
+	return guest, standby, heardAll
 }

@@ -58,6 +58,19 @@ func (d *depot) runs() bool {
 	return false
 }
 
+// isHeard reports whether an answer of the depot stands. d may be nil.
+func (d *depot) isHeard() bool {
+	if d == nil {
+		return false
+	}
+	for _, w := range d.processes {
+		if w.GetAnswered() {
+			return true
+		}
+	}
+	return false
+}
+
 // isCrowded reports whether a process of the depot may have a worker for which it has no room.
 func (d *depot) isCrowded() bool {
 	for _, w := range d.processes {
@@ -202,7 +215,9 @@ func (t *tally) judge(
 
 // counts reports whether a node must apply the index. It needs the mutex.
 func (t *tally) counts(name string, m metadata.Member) bool {
-	return t.depots[name].shows(m.Subscriptions[t.Name]) || declaresStray(m, t.Name) || t.needsOwn(name, m)
+	d := t.depots[name]
+	mayBeCrowded := m.IsFull() && t.inZone(m) && !d.isHeard() // Only it knows for whom the roster has had no room.
+	return mayBeCrowded || d.shows(m.Subscriptions[t.Name]) || declaresStray(m, t.Name) || t.needsOwn(name, m)
 }
 
 // needsOwn reports whether a node must have a worker that is no stray. It needs the mutex.

@@ -120,6 +120,8 @@ type reporter struct {
 	told progress.Position
 	// declared says that the preferred node has told it that the cores wait for it there.
 	declared atomic.Bool
+	// ownNode is that node's name, once it has answered.
+	ownNode atomic.Pointer[string]
 	// strayAt has the places of the nodes that take it for a stray, and miss it until they are told otherwise.
 	strayAt sync.Map
 	// moved is raised when next has.
@@ -187,6 +189,7 @@ func (r *reporter) report(ctx context.Context, place int) (answered bool) {
 	r.heed(err) // Of any other failure of a node, the subscription itself tells.
 	if err == nil && place == 0 {
 		r.told = next
+		r.ownNode.Store(new(res.Msg.GetNode()))
 		r.declared.CompareAndSwap(false, !res.Msg.GetUndeclared())
 	}
 	if err == nil && !who.GetStray() {
@@ -224,10 +227,14 @@ func (r *reporter) at(place int) *v1.Subscriber {
 	if stray {
 		r.strayAt.Store(place, true)
 	}
-	return &v1.Subscriber{
+	who := &v1.Subscriber{
 		Name: r.who.Name, Worker: r.who.Worker, Instance: r.who.Instance, ReadsFormat: uint32(stream.Latest),
 		Guest: place > 0, Stray: stray, Home: r.home, AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
 	}
+	if name := r.ownNode.Load(); name != nil && place > 0 {
+		who.OwnNode = *name
+	}
+	return who
 }
 
 // moveTo notes which node is read from, and returns how to subscribe there. r may be nil.

@@ -48,6 +48,8 @@ type Subscriber struct {
 	Unheard bool
 	// Home stands for a guest's own node, or is empty: see guest.go.
 	Home string
+	// OwnNode is the name of a guest's own node, once it knows that.
+	OwnNode string
 	// Holder is the name in the credentials of a subscriber in another process.
 	Holder string
 	// ReadsFormat is the latest that it reads, if it is in another process and decodes blocks itself.
@@ -63,9 +65,11 @@ type Line interface {
 
 func (who Subscriber) isWorker() bool { return who.Name != "" && !who.Guest }
 
+func (who Subscriber) isGuestWorker() bool { return who.Name != "" && who.Guest }
+
 // process returns what stays the same from call to call.
 func (who Subscriber) process() Subscriber {
-	who.Unheard, who.Age, who.Line, who.Home = false, 0, nil, ""
+	who.Unheard, who.Age, who.Line, who.Home, who.OwnNode = false, 0, nil, "", ""
 	return who
 }
 
@@ -210,6 +214,7 @@ func (b *Board) Open(who Subscriber, next Position, prefixes ...string) (*Reader
 // reader returns a subscriber's, which may be new.
 func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 	if r := b.readers[who.process()]; r != nil {
+		r.who.OwnNode = who.OwnNode
 		return r, nil
 	}
 	r := &Reader{board: b, who: who, changedAt: now, cameAt: now, startedAt: now - who.Age}
@@ -352,8 +357,12 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 		show(key, p)
 	}
 	for _, r := range b.readers {
-		if r.worker == nil {
+		switch {
+		case r.worker != nil:
+		case r.runs(now):
 			showReader("", r)
+		default:
+			b.drop(r)
 		}
 	}
 	for name := range b.workers {

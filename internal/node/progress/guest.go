@@ -5,6 +5,8 @@ package progress
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
@@ -35,4 +37,18 @@ func (b *Board) admitGuest(now time.Duration, r *Reader) error {
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	b.guests[r.who.visit()] = r
 	return nil
+}
+
+// Guests returns up to MaxWorkers of a name that run, as NODE/NAME or NODE/NAME/ID.
+func (b *Board) Guests(name string) (keys []string) {
+	now := b.lock()
+	defer b.mu.Unlock()
+	for _, r := range b.readers {
+		// A stray is missed here, whatever becomes of its own node.
+		if who := r.who; who.Guest && who.Name == name && r.worker == nil && identity.CheckName(who.OwnNode) == nil && r.showsLife(now) {
+			keys = append(keys, strings.TrimSuffix(identity.FoldName(who.OwnNode)+"/"+name+"/"+who.Worker, "/"))
+		}
+	}
+	slices.Sort(keys)
+	return keys[:min(len(keys), MaxWorkers)]
 }

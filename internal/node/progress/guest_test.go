@@ -20,3 +20,23 @@ func TestAStandbyGoesByItsGuestsAges(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandbyEndsAnEarlierGuestThatIsBetweenTwoPages(t *testing.T) {
+	run(t, func(r *rig) {
+		earlier := Subscriber{Name: "app", Worker: "w", Holder: "ada", Guest: true, Home: "depot", Instance: 1, Age: time.Minute}
+		later := earlier
+		later.Instance, later.Age = 2, time.Second
+		for _, who := range []Subscriber{earlier, later} {
+			call := r.open(who, Position{Index: 1})
+			call.Answered(2, 2)
+			call.Close()
+		}
+		if _, err := r.Open(earlier, Position{Index: 2}); !errors.Is(err, ErrReplaced) {
+			t.Errorf("the earlier gets %v", err)
+		}
+		time.Sleep(MissedAfter)
+		if all := r.status(0).GetProgress(); len(all)+len(r.guests)+len(r.readers) > 0 {
+			t.Errorf("it shows %v, and keeps %d guests that have left", all, len(r.guests))
+		}
+	})
+}

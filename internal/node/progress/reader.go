@@ -168,7 +168,7 @@ func (r *Reader) Close() {
 	r.open--
 	r.left = r.left || (r.open == 0 && !r.answered)
 	r.heardAt, r.unresponsive = now, r.reports && now-r.heardAt > givenUpAfter
-	if r.worker == nil && r.open == 0 {
+	if r.worker == nil && r.open == 0 && (!r.who.isGuestWorker() || r.left) { // Describe drops one that does not call again.
 		b.drop(r)
 	}
 }

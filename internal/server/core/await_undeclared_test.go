@@ -136,7 +136,7 @@ func TestAWorkerAtAStandbyCountsThoughItsDepotHasNoRoom(t *testing.T) {
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(1, ""), "[{own crowded 0} {standby unattended 0}]")
 		c.must(own.Close())
-		c.wantAwait(client, arrival(1, ""), "[{standby unattended 0}]")
+		c.wantAwait(client, arrival(1, ""), "[{own silent 0} {standby unattended 0}]")
 	})
 }
 
@@ -154,6 +154,7 @@ func TestAWorkerThatFoundNoRoomIsMissedAfterItHasEnded(t *testing.T) {
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(1, ""), "[{depot crowded 0}]")
 		c.must(depot.Close())
+		c.wantAwait(client, arrival(1, ""), "[{depot silent 0}]")
 		c.startDepotWith("depot", withDisk, c.net)
 		time.Sleep(enrolment)
 		c.wantAwait(client, arrival(1, ""), "[{depot crowded 0}]")
@@ -202,4 +203,31 @@ func TestADeclaredGuestIsForgottenAtItsStandby(t *testing.T) {
 			t.Errorf("after its guest, the standby shows %v", all)
 		}
 	})
+}
+
+func TestAWorkerThatReadsAtAStandbyIsNotRetiredWithItsNode(t *testing.T) {
+	for _, retired := range []string{"own", "own/dispatch", "own/dispatch/w", "core-3/dispatch"} {
+		virtual.Run(t, retired, func(t *testing.T) {
+			c := newCluster(t, 3)
+			own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+			c.startDispatcher(standby.Reader)
+			from, end := c.subscriber(own.Addr(), standby.Addr()).Worker("w"), func() { c.must(own.Close()) }
+			if strings.HasPrefix(retired, "core") {
+				from, end = c.subscriber(c.addresses[2], standby.Addr()).Reader, func() { c.stop(2); c.remove(2) }
+			}
+			worker := c.startDispatcher(from)
+			time.Sleep(enrolment)
+			end()
+			time.Sleep(2 * enrolment)
+			change := &v1.ChangeRosterRequest{Retire: []string{retired}}
+			if err := c.operator().ChangeRoster(c.ctx, c.addresses[:1], change)[0].Err; !strings.Contains(fmt.Sprint(err), "still reads at standby") {
+				t.Errorf("retire gives %v", err)
+			}
+			worker.stop()
+			c.retire(retired)
+			client := c.dial()
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(1, ""), "yes at 1")
+		})
+	}
 }

@@ -38,6 +38,7 @@ type Handler struct {
 	// Evidence returns the tick that an error for which IsVerdict holds rests on. It may be nil.
 	Evidence func(verdict error) stream.Tick
 
+	name        string
 	credentials *identity.Credentials
 	places      subscribe.Places
 	parking     *parking
@@ -51,7 +52,7 @@ func (h Handler) Mount(n *node.Node) {
 	const maxRequestBytes = 1<<10 + 2*stream.MaxPrefixes*stream.MaxKeyBytes
 	h.credentials, h.places, h.wanted = n.Credentials(), subscribe.NewPlaces(), n.Wanted()
 	h.parking, h.turns = &parking{parked: map[poll]parked{}}, new(turns)
-	h.encodings = newEncodings()
+	h.name, h.encodings = n.Name(), newEncodings()
 	if h.End == nil {
 		h.End = func() uint64 { return 0 }
 	}

@@ -36,7 +36,7 @@ type parked struct {
 // pollOf leaves out what changes from one call of a process to the next.
 func pollOf(ctx context.Context, request *v1.ReadRequest) poll {
 	if request = proto.CloneOf(request); request.GetSubscriber() != nil {
-		request.Subscriber.AgeMs, request.Subscriber.Stray = 0, false
+		request.Subscriber.AgeMs, request.Subscriber.Stray, request.Subscriber.OwnNode = 0, false, ""
 	}
 	return poll{rpc.Caller(ctx).Name, request.String()}
 }

@@ -25,6 +25,7 @@ func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, err
 		Name: given.GetName(), Worker: given.GetWorker(), Instance: given.GetInstance(), Guest: given.GetGuest(),
 		Unheard: given.GetStray(), Holder: rpc.Caller(ctx).Name, ReadsFormat: given.GetReadsFormat(),
 		Age: time.Duration(min(given.GetAgeMs(), maxAgeMs)) * time.Millisecond, Line: rpc.Session(ctx),
+		OwnNode: given.GetOwnNode(),
 	}
 	if home := given.GetHome(); home != 0 { // Copies of one machine give the same.
 		host, _, _ := net.SplitHostPort(rpc.Session(ctx).TLS.RemoteAddr().String())
@@ -73,7 +74,7 @@ func (h Handler) Report(ctx context.Context, req *connect.Request[v1.ReportReque
 	if undated != nil {
 		h.date(ctx, undated, who.Holder, next.Index)
 	}
-	return connect.NewResponse(&v1.ReportResponse{Undeclared: h.Progress.Undeclared(who)}), nil
+	return connect.NewResponse(&v1.ReportResponse{Undeclared: h.Progress.Undeclared(who), Node: h.name}), nil
 }
 
 // date looks up the block of a command that is older than the node's process. After a failure, the next report tries again.

@@ -6,6 +6,9 @@
 
 **Fix.** Both filters are gone. The removed core is `silent` until its workers are retired, and the error says how.
 
+**Its kin.** That `retire`, or that of a dead depot, would then take out a worker that still read at its standby, where it would never be declared again. So a guest tells its own node's name,
+and `retire` is refused while such a guest runs and its own node does not answer. The retirement of one id now asks the fleet too. Test: `TestAWorkerThatReadsAtAStandbyIsNotRetiredWithItsNode`.
+
 **Weighed.** To refuse the removal would let an application's name block the repair of a cluster.
 
 **Cost.** A cluster that has removed such a core before now gets a no, and its retention waits, until that `retire`.

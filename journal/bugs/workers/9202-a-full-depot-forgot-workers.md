@@ -7,6 +7,7 @@
 
 **Fix.** Such a worker is queued. Its depot keeps it, also in the data folder, says `crowded` for its name, and has it declared once there is room. The status shows all of them as `*`, since a report's
 size is bounded, and a retention waits for that. It is `undeclared` meanwhile, so [it stays a stray](9200-a-cut-off-depot-ended-a-stray.md).
+While a full depot does not answer, it counts for every name.
 The queue holds 1,024. A node that has filled it is `crowded` for every name until it restarts with room.
 
 **Weighed.** To refuse the 129th would be simpler, but reading never waits for the roster. The roster's bound is a frozen rule.

@@ -8,6 +8,8 @@ without `age_ms` ended the later.
 **Fix.** A guest tells its `home`: a hash of its first address and its machine. A standby ends the earlier of two with the same home, source address, credentials, name and id.
 If that was a stray, its successor is missed in its place. And the data folder keeps the last instances of each id.
 
+**What failed.** At first a standby forgot a guest at the end of each `Read`, so two pollers whose calls never overlapped both went on.
+
 **Weighed.**
 
 - The id alone, or with the first address, would end the worker of another depot. Every depot may call its receiver `localhost` or `192.168.1.10`, and have a worker `gates`.
