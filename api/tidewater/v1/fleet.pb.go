@@ -1231,6 +1231,8 @@ type Standing struct {
 	Crowded bool `protobuf:"varint,26,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// The ids in holders whose workers show life.
 	Running []string `protobuf:"bytes,27,rep,name=running,proto3" json:"running,omitempty"`
+	// Only for the index 0: some workers of other nodes that read here, as NODE/NAME or NODE/NAME/ID.
+	Guests []string `protobuf:"bytes,28,rep,name=guests,proto3" json:"guests,omitempty"`
 	// The core fills in the rest.
 	Receiver string `protobuf:"bytes,5,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	Process  uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
@@ -1354,6 +1356,13 @@ func (x *Standing) GetCrowded() bool {
 func (x *Standing) GetRunning() []string {
 	if x != nil {
 		return x.Running
+	}
+	return nil
+}
+
+func (x *Standing) GetGuests() []string {
+	if x != nil {
+		return x.Guests
 	}
 	return nil
 }
@@ -1528,7 +1537,7 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\tprocesses\x18\x02 \x01(\rR\tprocessesJ\x04\b\x03\x10\x04\"4\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc6\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xde\x04\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x01 \x01(\x04R\tnextIndex\x12\x14\n" +
@@ -1542,7 +1551,8 @@ const file_tidewater_v1_fleet_proto_rawDesc = "" +
 	"\bunlisted\x18\x0e \x01(\bR\bunlisted\x12\x12\n" +
 	"\x04keys\x18\x19 \x03(\tR\x04keys\x12\x18\n" +
 	"\acrowded\x18\x1a \x01(\bR\acrowded\x12\x18\n" +
-	"\arunning\x18\x1b \x03(\tR\arunning\x12\x1a\n" +
+	"\arunning\x18\x1b \x03(\tR\arunning\x12\x16\n" +
+	"\x06guests\x18\x1c \x03(\tR\x06guests\x12\x1a\n" +
 	"\breceiver\x18\x05 \x01(\tR\breceiver\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1a\n" +

@@ -670,9 +670,11 @@ type Subscriber struct {
 	// Set by a guest until its own node has answered a Report without undeclared. Await and a retention then wait for it
 	// here, also after it has ended, until it makes a call here with guest and without this.
 	Stray bool `protobuf:"varint,5,opt,name=stray,proto3" json:"stray,omitempty"`
-	// For a guest with an id and an age: a hash of its own node's address, and of the machine on which that address has its meaning.
-	// Of two processes that give the same from one IP address, the calls of the earlier fail with ABORTED here too.
+	// For a guest with an age: a hash of its own node's address, and of the machine on which that address has its meaning.
+	// Of two processes that give the same from one IP address, the later takes the earlier's place here too.
 	Home uint64 `protobuf:"fixed64,8,opt,name=home,proto3" json:"home,omitempty"`
+	// For a guest: the name of its own node, as in ReportResponse. The worker is then not retired there while it reads here.
+	OwnNode string `protobuf:"bytes,9,opt,name=own_node,json=ownNode,proto3" json:"own_node,omitempty"`
 	// For a worker without an id that asks for all keys, and applies only some: the prefixes of those.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
@@ -758,6 +760,13 @@ func (x *Subscriber) GetHome() uint64 {
 		return x.Home
 	}
 	return 0
+}
+
+func (x *Subscriber) GetOwnNode() string {
+	if x != nil {
+		return x.OwnNode
+	}
+	return ""
 }
 
 func (x *Subscriber) GetApplies() []string {
@@ -858,7 +867,9 @@ func (x *ReportRequest) GetLast() bool {
 type ReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by a worker's own node while it does not know that the cores wait for the worker. It may be cut off, or have no room.
-	Undeclared    bool `protobuf:"varint,1,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
+	Undeclared bool `protobuf:"varint,1,opt,name=undeclared,proto3" json:"undeclared,omitempty"`
+	// The name of the node that answers.
+	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +909,13 @@ func (x *ReportResponse) GetUndeclared() bool {
 		return x.Undeclared
 	}
 	return false
+}
+
+func (x *ReportResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 type NewestSnapshotRequest struct {
@@ -1629,7 +1647,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\xe8\x01\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x83\x02\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1638,7 +1656,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\x12\x14\n" +
 	"\x05guest\x18\x03 \x01(\bR\x05guest\x12\x14\n" +
 	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x12\n" +
-	"\x04home\x18\b \x01(\x06R\x04home\x12\x18\n" +
+	"\x04home\x18\b \x01(\x06R\x04home\x12\x19\n" +
+	"\bown_node\x18\t \x01(\tR\aownNode\x12\x18\n" +
 	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +
 	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\xa6\x01\n" +
 	"\rReportRequest\x128\n" +
@@ -1649,11 +1668,12 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\tR\x04keys\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"0\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"D\n" +
 	"\x0eReportResponse\x12\x1e\n" +
 	"\n" +
 	"undeclared\x18\x01 \x01(\bR\n" +
-	"undeclared\"9\n" +
+	"undeclared\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"9\n" +
 	"\x15NewestSnapshotRequest\x12 \n" +
 	"\vapplication\x18\x01 \x01(\tR\vapplication\"\x94\x01\n" +
 	"\x16NewestSnapshotResponse\x122\n" +

@@ -113,7 +113,7 @@ type reporter struct {
 	// keys go with each report of a worker without an id, whose own node may never see it subscribe.
 	keys  []string
 	began time.Time
-	// home is 0 without an id.
+	// home is 0 without a name.
 	home uint64
 	next progress.Latest
 	// told is what the preferred node last confirmed.
@@ -146,9 +146,11 @@ func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes
 	r := &reporter{remote: cursor.Remote, who: who, applies: applies, began: time.Now(), moved: wake.New(), stop: stop}
 	if who.Worker != "" {
 		r.replaced, r.replace = context.WithCancel(context.Background())
-		r.home = homeOf(cursor.URLs[0])
 	} else if who.Name != "" {
 		r.keys = s.worksOn(applies)
+	}
+	if who.Name != "" {
+		r.home = homeOf(cursor.URLs[0])
 	}
 	r.told = s.progressAt(s.at.Index)
 	r.next.Store(r.told)

@@ -69,8 +69,7 @@ func (who Subscriber) isGuestWorker() bool { return who.Name != "" && who.Guest 
 
 // process returns what stays the same from call to call.
 func (who Subscriber) process() Subscriber {
-	who.Unheard, who.Age, who.Line, who.Home, who.OwnNode = false, 0, nil, "", ""
-	return who
+	return Subscriber{Name: who.Name, Worker: who.Worker, Instance: who.Instance, Guest: who.Guest, Holder: who.Holder}
 }
 
 // Check accepts a subscriber that gives a name, or an id.
@@ -214,7 +213,7 @@ func (b *Board) Open(who Subscriber, next Position, prefixes ...string) (*Reader
 // reader returns a subscriber's, which may be new.
 func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 	if r := b.readers[who.process()]; r != nil {
-		r.who.OwnNode = who.OwnNode
+		r.who.OwnNode, r.who.ReadsFormat = who.OwnNode, cmp.Or(who.ReadsFormat, r.who.ReadsFormat)
 		return r, nil
 	}
 	r := &Reader{board: b, who: who, changedAt: now, cameAt: now, startedAt: now - who.Age}
@@ -244,6 +243,7 @@ func (b *Board) drop(r *Reader) {
 	if b.guests[r.who.visit()] == r {
 		delete(b.guests, r.who.visit())
 	}
+	r.follows = nil
 	if r.worker != nil {
 		delete(r.worker.processes, r)
 		r.worker = nil

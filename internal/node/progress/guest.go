@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
 )
 
@@ -21,7 +22,11 @@ func (who Subscriber) visit() visit {
 
 // admitGuest takes a process that the board does not have. It fails with ErrReplaced.
 func (b *Board) admitGuest(now time.Duration, r *Reader) error {
-	if !r.who.Guest || r.who.Worker == "" || r.who.Home == "" || r.who.Age == 0 {
+	if !r.who.Guest || r.who.Name == "" || r.who.Home == "" || r.who.Age == 0 {
+		return nil
+	}
+	if r.who.Worker == "" {
+		r.follows, b.guests[r.who.visit()] = b.guests[r.who.visit()], r
 		return nil
 	}
 	if other := b.guests[r.who.visit()]; other != nil {
@@ -37,6 +42,19 @@ func (b *Board) admitGuest(now time.Duration, r *Reader) error {
 	r.replaced, r.replace = context.WithCancel(context.Background())
 	b.guests[r.who.visit()] = r
 	return nil
+}
+
+// succeed releases the stray of a process without an id that had ended when this one came, if this one reads all
+// of its keys. Their own node would take them for one worker too. It is called once this one is served.
+func (r *Reader) succeed(now time.Duration) {
+	earlier := r.follows
+	r.follows = nil
+	if earlier == nil || earlier.worker == nil || earlier.worker.Shared() || earlier.runs(now) || earlier.heardAt > r.cameAt {
+		return
+	}
+	if metadata.PostsOf("", earlier.keys).FilledBy(r.keys) {
+		earlier.worker.release(now)
+	}
 }
 
 // Guests returns up to MaxWorkers of a name that run, as NODE/NAME or NODE/NAME/ID.

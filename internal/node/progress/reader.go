@@ -24,6 +24,8 @@ type Reader struct {
 	// replaced ends when a later process gives the worker's id. It is nil without an id, and for a guest without a home.
 	replaced context.Context
 	replace  context.CancelFunc
+	// follows is the guest without an id that came before it from the same home, until it is served.
+	follows *Reader
 	// cameAt is when it came on the board.
 	cameAt time.Duration
 	// startedAt is when its process began, if that has told its age.
@@ -102,6 +104,7 @@ func (r *Reader) serve(now time.Duration) {
 	if !r.works {
 		r.works = true
 		r.worker.hear(now, r)
+		r.succeed(now)
 	}
 }
 

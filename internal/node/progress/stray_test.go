@@ -8,7 +8,11 @@ func TestAStrayIsReleasedInWhateverOrderItsStandbyHears(t *testing.T) {
 	stray := heard
 	stray.Unheard = true
 	key := "app/" + heard.strayID()
-	call := func(r *rig) { r.open(stray, Position{Index: 1}).Close() }
+	call := func(r *rig) {
+		reader := r.open(stray, Position{Index: 1})
+		take(reader, 1)
+		reader.Close()
+	}
 	word := func(r *rig) { r.report(heard, Position{Index: 1}) }
 	poll := func(r *rig) { r.Recall(key, Roll{Generation: 1}) }
 	crash := func(r *rig) { r.Board = NewBoard() }
@@ -36,4 +40,17 @@ func TestAStrayIsReleasedInWhateverOrderItsStandbyHears(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStrayIsOneProcessWhetherOrNotItTellsItsFormat(t *testing.T) {
+	run(t, func(r *rig) {
+		who := Subscriber{Name: "app", Worker: "w", Holder: "ada", Instance: 1, Guest: true, Unheard: true, Home: "depot", Age: 1}
+		first := r.open(who, Position{Index: 1})
+		take(first, 1)
+		who.ReadsFormat = 7
+		take(r.open(who, Position{Index: 1}), 1)
+		if all := r.status(0).GetProgress(); len(all) != 1 || all[0].GetName() != "app/"+who.strayID() || first.Replaced().Err() != nil {
+			t.Errorf("it shows %v, and the first call ends with %v", all, first.Replaced().Err())
+		}
+	})
 }

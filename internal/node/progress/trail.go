@@ -26,7 +26,8 @@ type trail struct {
 	repeats []repeat
 	// overlapUntil is MissedAfter past the last start of a call beside another. That has kept happening since overlapFrom.
 	overlapFrom, overlapUntil time.Duration
-	// line is that of the last call, and keepsLine says that it carried the one before too.
+	// from and line are those of the last call, and keepsLine says that its line carried the one before too.
+	from      uint64
 	line      Line
 	keepsLine bool
 	// commandsEnd is the index after the last command of that call's page, which went out at pagedAt. It is 0 without any.
@@ -42,7 +43,7 @@ type repeat struct {
 	since time.Duration
 }
 
-// changeLine comes before begin. It takes who calls, and the positions of the last call and this one.
+// changeLine comes before begin. It takes who calls, the last position that was told, and this call's.
 func (t *trail) changeLine(now time.Duration, who Subscriber, was, at Position) {
 	moved := t.line != nil && t.line != who.Line
 	// A process that keeps its connection has ended or given up its page, if that connection has.
@@ -50,12 +51,12 @@ func (t *trail) changeLine(now time.Duration, who Subscriber, was, at Position) 
 	t.line, t.keepsLine = who.Line, t.line == who.Line
 	switch {
 	case !mayApply:
-	case at.Index <= was.Index, who.Instance == 0 && at.Index < t.commandsEnd:
+	case at.Index <= t.from, who.Instance == 0 && at.Index < t.commandsEnd && at.Index != was.Index:
 		t.two = true
 	case who.Instance == 0: // Nothing says that this is the caller who got that page.
 		t.hold(now, was)
 	}
-	t.commandsEnd = 0
+	t.from, t.commandsEnd = at.Index, 0
 }
 
 // begin takes the start of a call, and how many are open with it.

@@ -181,7 +181,8 @@ func (w *worker) dropOneBetweenCalls() {
 
 // hear takes a sign of life of one of its processes. w may be nil.
 func (w *worker) hear(now time.Duration, r *Reader) {
-	if w == nil || !w.listOrQueue() {
+	// In an outage of the cores, every new process looks in at its standby. It has not read there.
+	if w == nil || (r.who.Guest && !r.works && !w.isMissed()) || !w.listOrQueue() {
 		return
 	}
 	if !w.Held {
@@ -288,7 +289,8 @@ func (w *worker) sweep(now time.Duration) {
 			w.board.drop(r)
 		}
 	}
-	assert.That(w.id == "" || !w.Held || running <= 1, "a worker with an id has one process at a time")
+	// A stray's id is a hash of what its caller says, which two can make the same.
+	assert.That(w.id == "" || metadata.IsStray(w.id) || !w.Held || running <= 1, "a worker with an id has one process at a time")
 	if names := w.board.workers; !w.isMissed() && len(w.processes) == 0 {
 		delete(names[w.name], w.id)
 		if len(names[w.name]) == 0 {

@@ -6,7 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 )
 
@@ -191,6 +197,23 @@ func TestADataFolderRecallsTheKeysOfAWorkerWithoutAnID(t *testing.T) {
 			c.submit(client, 1, 10)
 			time.Sleep(enrolment)
 			c.wantAwait(client, arrival(1, ""), want)
+		})
+	}
+}
+
+func TestALoneWorkerThatReportsHalfAPageAndGoesOnKeepsItsYes(t *testing.T) {
+	for name, instance := range map[string]uint64{"no instance": 0, "an instance": 7} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c, client, depot := withCommands(t, 2)
+			caller := transport.HTTPClientUntil(c.ctx, c.authority.Credentials(identity.Client, "ada"), c.net, identity.Receiver)
+			service := tidewaterv1connect.NewSubscribeServiceClient(caller, "https://"+depot.Addr())
+			for next := uint64(1); next < 3; next++ {
+				c.readAs(instance, depot, next)
+				report := &v1.ReportRequest{Subscriber: &v1.Subscriber{Name: "dispatch", Instance: instance}, NextIndex: next + 1}
+				_, err := service.Report(c.ctx, connect.NewRequest(report))
+				c.must(err)
+			}
+			c.wantAwait(client, arrival(2, ""), "yes at 1")
 		})
 	}
 }

@@ -91,3 +91,21 @@ func TestALaterProcessEndsAnEarlierOneAtAnotherStandby(t *testing.T) {
 		knownbug.Always(t, "Two processes under one id can both read while their depot is down", "the earlier reads on", failure)
 	})
 }
+
+// The calls are those of TestAwaitMissesAWorkerWithoutAnInstanceThatIsStuckFromItsStart, which needs a no.
+func TestALoneWorkerThatDialsForEachCallGetsItsYesAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client, depot := c.dial(), c.startDepot("depot", "")
+		c.startWorker(depot, manners["curl"])
+		time.Sleep(enrolment)
+		c.submit(client, 1, 10)
+		began := time.Now()
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+		var failure error
+		if took := time.Since(began); took > 250*time.Millisecond {
+			failure = fmt.Errorf("the yes takes %v", took)
+		}
+		knownbug.Always(t, "`await` can take one worker without an id for two", "the yes takes <=6s", failure)
+	})
+}

@@ -231,3 +231,55 @@ func TestAWorkerThatReadsAtAStandbyIsNotRetiredWithItsNode(t *testing.T) {
 		})
 	}
 }
+
+func TestAWorkerThatRestartsInAnOutageOfTheCoresLeavesNoStray(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+		worker := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
+		time.Sleep(enrolment)
+		c.stop(0)
+		for range 2 {
+			time.Sleep(enrolment)
+			worker.stop()
+			worker = c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
+		}
+		c.start(0)
+		c.awaitReady(0)
+		time.Sleep(3 * enrolment)
+		client := c.dial()
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+	})
+}
+
+func TestAStrayWithoutAnIDIsSucceededOnlyAsAtItsOwnDepot(t *testing.T) {
+	for name, test := range map[string]struct {
+		keys     string
+		overlaps bool
+		want     string
+	}{
+		"a restart":   {"west/", false, "yes at 1"},
+		"other keys":  {"east/", false, "[{standby unattended 0}]"},
+		"two at once": {"west/", true, "[{standby unattended 0}]"},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			client, own, standby := c.dial(), c.startDepotWith("own", tidewater.ReceiverConfig{}, c.net), c.startDepot("standby", "")
+			c.must(own.Close())
+			earlier := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Keys("west/"))
+			time.Sleep(enrolment)
+			if !test.overlaps {
+				earlier.stop()
+				time.Sleep(time.Second)
+			}
+			c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Keys(test.keys))
+			time.Sleep(enrolment)
+			earlier.stop()
+			c.startDepotWith("own", tidewater.ReceiverConfig{}, c.net)
+			time.Sleep(2 * enrolment)
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(1, ""), test.want)
+		})
+	}
+}

@@ -316,7 +316,9 @@ func TestALaterProcessUnderAnIDEndsTheEarlier(t *testing.T) {
 			case <-time.After(time.Second):
 				t.Error("the earlier reads on")
 			}
-			time.Sleep(enrolment) // The later has begun at the standby, which counts until it is declared.
+			if where == "at a standby" { // The later has begun there, which counts until it is declared.
+				time.Sleep(enrolment)
+			}
 			c.submit(client, 1, 10)
 			c.wantAwait(client, arrival(1, ""), "yes at 1")
 		})

@@ -13,7 +13,7 @@ A receiver has that word with each complete poll. A core takes a read index for 
 
 **Weighed.** Programs that were built before take any answer for the word. To refuse them an answer would stop reading at a depot that is cut off, so they must be rebuilt to gain this.
 
-**Cost.** A process that begins and ends at a standby while its depot is cut off needs a `retire`, as it does while its depot is down. So does one whose depot dies within its first second.
+**Cost.** A process that begins and ends at a standby while its depot is cut off needs a `retire`, as it does while its depot is down, [unless it is succeeded](9209-a-test-of-the-fixes-for-workers.md). So does one whose depot dies within its first second.
 A stray that ends while its own node answers waits up to 4 s to be declared there.
 
 **Tests.** `TestAWorkerThatBeginsAtACutOffDepotCountsAtItsStandby`, `TestAWorkerThatBeginsAtACutOffCoreCountsAtItsStandby`.
