@@ -113,13 +113,15 @@ type reporter struct {
 	// keys go with each report of a worker without an id, whose own node may never see it subscribe.
 	keys  []string
 	began time.Time
-	// home is 0 without an id.
+	// home is 0 without a name.
 	home uint64
 	next progress.Latest
 	// told is what the preferred node last confirmed.
 	told progress.Position
 	// declared says that the preferred node has told it that the cores wait for it there.
 	declared atomic.Bool
+	// ownNode is that node's name, once it has answered.
+	ownNode atomic.Pointer[string]
 	// strayAt has the places of the nodes that take it for a stray, and miss it until they are told otherwise.
 	strayAt sync.Map
 	// moved is raised when next has.
@@ -144,9 +146,11 @@ func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes
 	r := &reporter{remote: cursor.Remote, who: who, applies: applies, began: time.Now(), moved: wake.New(), stop: stop}
 	if who.Worker != "" {
 		r.replaced, r.replace = context.WithCancel(context.Background())
-		r.home = homeOf(cursor.URLs[0])
 	} else if who.Name != "" {
 		r.keys = s.worksOn(applies)
+	}
+	if who.Name != "" {
+		r.home = homeOf(cursor.URLs[0])
 	}
 	r.told = s.progressAt(s.at.Index)
 	r.next.Store(r.told)
@@ -187,6 +191,7 @@ func (r *reporter) report(ctx context.Context, place int) (answered bool) {
 	r.heed(err) // Of any other failure of a node, the subscription itself tells.
 	if err == nil && place == 0 {
 		r.told = next
+		r.ownNode.Store(new(res.Msg.GetNode()))
 		r.declared.CompareAndSwap(false, !res.Msg.GetUndeclared())
 	}
 	if err == nil && !who.GetStray() {
@@ -224,10 +229,14 @@ func (r *reporter) at(place int) *v1.Subscriber {
 	if stray {
 		r.strayAt.Store(place, true)
 	}
-	return &v1.Subscriber{
+	who := &v1.Subscriber{
 		Name: r.who.Name, Worker: r.who.Worker, Instance: r.who.Instance, ReadsFormat: uint32(stream.Latest),
 		Guest: place > 0, Stray: stray, Home: r.home, AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
 	}
+	if name := r.ownNode.Load(); name != nil && place > 0 {
+		who.OwnNode = *name
+	}
+	return who
 }
 
 // moveTo notes which node is read from, and returns how to subscribe there. r may be nil.

@@ -136,7 +136,7 @@ func TestAWorkerAtAStandbyCountsThoughItsDepotHasNoRoom(t *testing.T) {
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(1, ""), "[{own crowded 0} {standby unattended 0}]")
 		c.must(own.Close())
-		c.wantAwait(client, arrival(1, ""), "[{standby unattended 0}]")
+		c.wantAwait(client, arrival(1, ""), "[{own silent 0} {standby unattended 0}]")
 	})
 }
 
@@ -154,6 +154,7 @@ func TestAWorkerThatFoundNoRoomIsMissedAfterItHasEnded(t *testing.T) {
 		c.submit(client, 1, 10)
 		c.wantAwait(client, arrival(1, ""), "[{depot crowded 0}]")
 		c.must(depot.Close())
+		c.wantAwait(client, arrival(1, ""), "[{depot silent 0}]")
 		c.startDepotWith("depot", withDisk, c.net)
 		time.Sleep(enrolment)
 		c.wantAwait(client, arrival(1, ""), "[{depot crowded 0}]")
@@ -202,4 +203,83 @@ func TestADeclaredGuestIsForgottenAtItsStandby(t *testing.T) {
 			t.Errorf("after its guest, the standby shows %v", all)
 		}
 	})
+}
+
+func TestAWorkerThatReadsAtAStandbyIsNotRetiredWithItsNode(t *testing.T) {
+	for _, retired := range []string{"own", "own/dispatch", "own/dispatch/w", "core-3/dispatch"} {
+		virtual.Run(t, retired, func(t *testing.T) {
+			c := newCluster(t, 3)
+			own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+			c.startDispatcher(standby.Reader)
+			from, end := c.subscriber(own.Addr(), standby.Addr()).Worker("w"), func() { c.must(own.Close()) }
+			if strings.HasPrefix(retired, "core") {
+				from, end = c.subscriber(c.addresses[2], standby.Addr()).Reader, func() { c.stop(2); c.remove(2) }
+			}
+			worker := c.startDispatcher(from)
+			time.Sleep(enrolment)
+			end()
+			time.Sleep(2 * enrolment)
+			change := &v1.ChangeRosterRequest{Retire: []string{retired}}
+			if err := c.operator().ChangeRoster(c.ctx, c.addresses[:1], change)[0].Err; !strings.Contains(fmt.Sprint(err), "still reads at standby") {
+				t.Errorf("retire gives %v", err)
+			}
+			worker.stop()
+			c.retire(retired)
+			client := c.dial()
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(1, ""), "yes at 1")
+		})
+	}
+}
+
+func TestAWorkerThatRestartsInAnOutageOfTheCoresLeavesNoStray(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		own, standby := c.startDepot("own", ""), c.startDepot("standby", "")
+		worker := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
+		time.Sleep(enrolment)
+		c.stop(0)
+		for range 2 {
+			time.Sleep(enrolment)
+			worker.stop()
+			worker = c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Reader)
+		}
+		c.start(0)
+		c.awaitReady(0)
+		time.Sleep(3 * enrolment)
+		client := c.dial()
+		c.submit(client, 1, 10)
+		c.wantAwait(client, arrival(1, ""), "yes at 1")
+	})
+}
+
+func TestAStrayWithoutAnIDIsSucceededOnlyAsAtItsOwnDepot(t *testing.T) {
+	for name, test := range map[string]struct {
+		keys     string
+		overlaps bool
+		want     string
+	}{
+		"a restart":   {"west/", false, "yes at 1"},
+		"other keys":  {"east/", false, "[{standby unattended 0}]"},
+		"two at once": {"west/", true, "[{standby unattended 0}]"},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			client, own, standby := c.dial(), c.startDepotWith("own", tidewater.ReceiverConfig{}, c.net), c.startDepot("standby", "")
+			c.must(own.Close())
+			earlier := c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Keys("west/"))
+			time.Sleep(enrolment)
+			if !test.overlaps {
+				earlier.stop()
+				time.Sleep(time.Second)
+			}
+			c.startDispatcher(c.subscriber(own.Addr(), standby.Addr()).Keys(test.keys))
+			time.Sleep(enrolment)
+			earlier.stop()
+			c.startDepotWith("own", tidewater.ReceiverConfig{}, c.net)
+			time.Sleep(2 * enrolment)
+			c.submit(client, 1, 10)
+			c.wantAwait(client, arrival(1, ""), test.want)
+		})
+	}
 }
