@@ -46,11 +46,13 @@ func newCongestion() congestion {
 	return congestion{carried: estimate.Rate{Memory: congestedFor}, nextAt: map[subject]time.Time{}}
 }
 
-func (c *congestion) observe(now time.Duration, found sight) {
+// observe lets only the control connection begin a congestion. Payloads alone wait on any link that is well used.
+func (c *congestion) observe(now time.Duration, found sight, control bool) {
 	c.lookedAt = now
 	c.carried.Add(now, float64(found.carriedBytes))
-	if found.clogged {
-		c.until = now + congestedFor
+	heldBack := control && found.carriedBytes > 0 && c.heldBack
+	if heldBack || found.clogged && (control || c.lasts()) {
+		c.until, c.heldBack = now+congestedFor, false
 	}
 }
 

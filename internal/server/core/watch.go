@@ -48,7 +48,7 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 	}
 	usage, idle := flow.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
 	patience := max(minStuckFor, stuckDials*usage.DialTime)
-	if p.congestion.observe(now, sight{}); p.congestion.lasts() {
+	if p.congestion.observe(now, sight{}, false); p.congestion.lasts() {
 		patience <<= mostStuckDoublings
 	}
 	for s := range p.sockets() {
@@ -60,10 +60,7 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 			s.watched, s.sent, s.workedAt = conn, 0, now
 		}
 		found := s.outflow.look(now, conn)
-		if s == p.control && found.carriedBytes > 0 {
-			found.clogged, p.congestion.heldBack = found.clogged || p.congestion.heldBack, false
-		}
-		p.congestion.observe(now, found)
+		p.congestion.observe(now, found, s == p.control)
 		sent, queued := conn.Sent(), conn.Queued() > 0
 		if found.clogged || heard && (!queued || sent != s.sent || found.carriedBytes > 0) {
 			s.workedAt = now
