@@ -50,7 +50,6 @@ func newLinks(n *node.Node, deliver func(identity.Peer, paxos.Message), answer f
 	for c := range record.Core(record.MaxCores) {
 		if c != n.Credentials().Self().Core {
 			l.peers[c] = newPeer(n, c, widths, l.read)
-			l.peers[c].self = n.Credentials().Self().Core
 			l.others |= paxos.Only(c)
 		}
 	}
@@ -128,21 +127,22 @@ func (l *links) send(s paxos.Send) {
 		if p := l.peers[c]; bulk {
 			p.sendPayload(s, head, payload)
 		} else if conn := p.control.conn.Load(); conn != nil {
-			p.sendControl(conn, s.Message, head)
+			conn.Send(head, payload)
 		} else {
 			p.hold(head)
 		}
 	}
 }
 
-// sendPayload gets batches only from the machine's goroutine.
+// sendPayload sends no batch again whose first copy only waits its turn. On a thin link each copy would slow the others.
+// Batches come only from the machine's goroutine.
 func (p *peer) sendPayload(s paxos.Send, head, payload []byte) {
-	_, isBatch := s.Message.(paxos.Batch)
-	if isBatch && !p.takes(subjectOf(s.Message, p.self), s.Again) {
+	batch, isBatch := s.Message.(paxos.Batch)
+	if isBatch && s.Again && slices.ContainsFunc(p.payload[:], func(s *socket) bool { return s.outflow.brings(batch.ID) }) {
 		return
 	}
 	if via, conn := p.connFor(s); conn != nil && conn.Send(head, payload) && isBatch {
-		via.outflow.note(conn, subjectOf(s.Message, p.self), len(payload))
+		via.outflow.note(conn, batch.ID)
 	}
 }
 

@@ -45,7 +45,6 @@ type peer struct {
 	node    *node.Node
 	read    func(conn *transport.Conn, dialed bool) error
 	place   record.Core
-	self    record.Core
 	target  atomic.Pointer[target]
 	moved   wake.Signal
 	control *socket
@@ -62,7 +61,6 @@ type peer struct {
 	// These belong to watch. heardAt is when the peer last heard this core, and
 	// replacedAt when stuckDoublings last rose.
 	width               flow.Width
-	congestion          congestion
 	stuckDoublings      int
 	heardAt, replacedAt time.Duration
 
@@ -117,7 +115,6 @@ type socket struct {
 
 func newPeer(n *node.Node, place record.Core, widths []int, read func(*transport.Conn, bool) error) *peer {
 	p := &peer{node: n, read: read, place: place, moved: wake.New(), control: &socket{protocol: node.Control, retry: wake.New()}, width: flow.NewWidth(widths...)}
-	p.congestion = newCongestion()
 	for i := range p.payload {
 		p.payload[i] = &socket{protocol: node.Payload, number: i, retry: wake.New()}
 	}

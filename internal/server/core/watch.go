@@ -13,7 +13,7 @@ import (
 // that gets nothing through for this long, or for this many times what its dial
 // took, is replaced. One that is only slow may look the same, and replacing it wastes
 // all that it has sent of a frame. So each time that a connection is replaced
-// although its peer hears this core, the next gets twice as long. On a congested link each gets the longest time.
+// although its peer hears this core, the next gets twice as long.
 const minStuckFor, stuckDials, mostStuckDoublings = stream.DeliveryDeadline / 2, 4, 4
 
 var errStuck = errors.New("nothing gets through")
@@ -48,9 +48,6 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 	}
 	usage, idle := flow.Usage{DialTime: time.Duration(p.dialTime.Load())}, false
 	patience := max(minStuckFor, stuckDials*usage.DialTime)
-	if p.congestion.observe(now, sight{}, false); p.congestion.lasts() {
-		patience <<= mostStuckDoublings
-	}
 	for s := range p.sockets() {
 		conn := s.conn.Load()
 		if conn == nil {
@@ -59,10 +56,9 @@ func (p *peer) watch(now time.Duration, heard bool) flow.Usage {
 		if conn != s.watched {
 			s.watched, s.sent, s.workedAt = conn, 0, now
 		}
-		found := s.outflow.look(now, conn)
-		p.congestion.observe(now, found, s == p.control)
+		flowed := s.outflow.look(now, conn)
 		sent, queued := conn.Sent(), conn.Queued() > 0
-		if found.clogged || heard && (!queued || sent != s.sent || found.carriedBytes > 0) {
+		if heard && (!queued || sent != s.sent || flowed) {
 			s.workedAt = now
 		}
 		switch {

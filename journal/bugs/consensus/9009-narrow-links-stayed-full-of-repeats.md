@@ -33,3 +33,5 @@ Elections go on meanwhile. Only 2 and 10 Mbit/s were tried, with queues of 100 m
 **Cost.** A link without congestion pays a comparison for each message. The second tester saw a p50 and p99 of 6 and 19 ms, against 8 and 15. On a congested link statuses can be 100 ms apart.
 
 **Tests.** `TestCommitsGoOnOverALineThatNarrows`, in which the old code commits nothing and dials thousands of times. `TestBatchesThatWaitLongForAnEarlierOneAreNotSentAgain`.
+
+**Taken out again.** `TestASlowConnectionIsKeptAndItsBatchIsNotSentAgainUntilItIsStuck` fails with this change, which is in the history. To let only the control connection begin a congestion passes that test, but then nothing was committed in 115 s.
