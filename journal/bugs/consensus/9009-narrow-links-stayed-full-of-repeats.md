@@ -1,5 +1,7 @@
 # Narrow links stayed full of the cores' repeats
 
+**Open.** Only the last step below is in the product. The rest is in commit 3c8cd771.
+
 **Found** by a tester (N24). Links fell from 1 Gbit/s to 2 Mbit/s under load, and nothing committed for over 245 s after the load had ended.
 
 **Causes,** from counting each core's bytes by kind. The tester's reading named only the second.
@@ -32,6 +34,10 @@ Elections go on meanwhile. Only 2 and 10 Mbit/s were tried, with queues of 100 m
 
 **Cost.** A link without congestion pays a comparison for each message. The second tester saw a p50 and p99 of 6 and 19 ms, against 8 and 15. On a congested link statuses can be 100 ms apart.
 
-**Tests.** `TestCommitsGoOnOverALineThatNarrows`, in which the old code commits nothing and dials thousands of times. `TestBatchesThatWaitLongForAnEarlierOneAreNotSentAgain`.
+**Tests.** `TestCommitsGoOnOverALineThatNarrows` is marked: the code commits next to nothing in it, and dials thousands of times. `TestBatchesThatWaitLongForAnEarlierOneAreNotSentAgain` holds the last step.
 
-**Taken out again.** `TestASlowConnectionIsKeptAndItsBatchIsNotSentAgainUntilItIsStuck` fails with this change, which is in the history. To let only the control connection begin a congestion passes that test, but then nothing was committed in 115 s.
+**Why the rest was taken out.** `TestASlowConnectionIsKeptAndItsBatchIsNotSentAgainUntilItIsStuck` fails with it, in three places. One is the bug itself: it wants a second megabyte queued behind one that moves at 20 bytes a second.
+The other two are limits that the change would lengthen: a connection that stops while the link is congested is replaced after about 2.5 s, in place of 1.5. No replacement as strict was found in time.
+To let only the control connection begin a congestion passes that test, but then nothing was committed in 115 s.
+
+**Next.** Keep a stopped connection's patience as it is unless another to that peer still carries bytes, and give the first of the three checks a second reader.
