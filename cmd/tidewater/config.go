@@ -81,8 +81,10 @@ func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any
 		return nil, fmt.Errorf("it takes one value here, and the configuration has a list of %d", len(values))
 	case flag.IsSlice() && flag.Tag.Sep == -1:
 		return values.apart()
-	case joined == "":
+	case joined == "" && len(flag.Envs) > 0: // A node's setting may be left empty, as in the environment.
 		return nil, nil
+	case joined == "": // Without the flag, a session, a proof or the end of a restore would be gone.
+		return nil, errors.New("the configuration has no value for it: give one, or leave the line out")
 	}
 	return joined, nil
 }

@@ -172,3 +172,21 @@ func TestNoKeyThatGuardsAnAnswerIsDropped(t *testing.T) {
 	_, err := parse("request: a.csr\n", "issue", "--authority=a", "client", "b")
 	contains(t, "the error", fmt.Sprint(err), `only for the command line: ["request"]`)
 }
+
+func TestAKeyWithoutAValueDropsNoGuard(t *testing.T) {
+	const publish = "publish --index=1 --epoch=1 state"
+	for key, command := range map[string]string{
+		"session": "submit", "session-id": "submit", "key": "submit", "epoch": "await --index=1 --name=a", "worker": "tail",
+		"proof": publish, "sha256": publish, "application": publish, "register": "archive --to=a",
+		"until-index": "restore --from=a --data-dir=d --credentials=c",
+	} {
+		for _, nothing := range []string{"", ` ""`, " ~", " []"} {
+			file := filepath.Join(t.TempDir(), "tidewater.yaml")
+			equal(t, "the error of writing", os.WriteFile(file, []byte(key+":"+nothing+"\n"), 0o600), nil)
+			_, err := newParser(t.Context(), new(commandLine)).Parse(append(strings.Fields(command), "--config", file))
+			contains(t, "the error", fmt.Sprint(err), "--"+key+": the configuration has no value")
+		}
+	}
+	_, err := parseCore(t, sampleConfig+"session:\nzone:\n")
+	equal(t, "the error for another command's key, and for a node's setting", err, nil)
+}

@@ -146,3 +146,20 @@ os._exit(0)`
 	example.Args = []string{example.Path, "-B", "-c", script, devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[0].Address()}
 	equal(t, "its answers", finish(t, example, ""), outcome{stdout: "True False\n"})
 }
+
+func TestPythonSessionGivesTheNumberOfAnOversizeCommandToNoOther(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	const script = `import client, os, pathlib, sys
+session = client.Session(client.Cores(pathlib.Path(sys.argv[1]), sys.argv[2:]), "s")
+for data in b"a", bytes(client.MAX_COMMAND_BYTES + 1), b"c":
+    try:
+        print(session.submit("key", data), flush=True)
+    except (ValueError, RuntimeError) as error:
+        print(type(error).__name__, flush=True)
+os._exit(0)`
+	example := pythonExample(t)()
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
+	example.Dir = "../../examples/python"
+	example.Args = []string{example.Path, "-B", "-c", script, devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[0].Address()}
+	equal(t, "its answers", finish(t, example, ""), outcome{stdout: "1\nValueError\nRuntimeError\n"})
+}

@@ -165,21 +165,24 @@ func isText(line []byte) bool {
 }
 
 // withoutBlankEnd leaves out the blank lines that follow the last command, as editors leave them.
-// So it holds a blank line back until a command follows. An input of nothing else is a list of empty commands.
+// So it holds a blank line back until a command follows. An input of nothing else is a list of such commands,
+// and so are more of them in a row than a command has bytes.
 func withoutBlankEnd(lines iter.Seq2[[]byte, error]) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		held, begun := 0, false
+		var held []byte // each with an LF
+		begun := false
 		for line, err := range lines {
-			if err == nil && len(line) == 0 && begun {
-				held++
+			blank := len(bytes.Trim(line, " \t")) == 0
+			if err == nil && blank && begun && len(held) < tidewater.MaxCommandBytes {
+				held = append(append(held, line...), '\n')
 				continue
 			}
-			for ; held > 0; held-- {
-				if !yield([]byte{}, nil) {
+			for earlier := range bytes.Lines(held) {
+				if !yield(earlier[:len(earlier)-1], nil) {
 					return
 				}
 			}
-			begun = begun || len(line) > 0
+			held, begun = held[:0], !blank // After a blank line, the next are commands too.
 			if !yield(line, err) {
 				return
 			}

@@ -180,3 +180,27 @@ func TestSubmitRefusesALeaseRequestFromTheStream(t *testing.T) {
 		equal(t, line+" is refused", last != nil, refused)
 	}
 }
+
+func TestLinesOfSpacesAfterTheLastCommandAreBlank(t *testing.T) {
+	for input, want := range map[string]string{
+		"a\n  \n":            `["a"]`,
+		"a \r\n\t\r\n\r\n ":  `["a "]`,
+		"a\n \n\n\t\nb\n \n": `["a" " " "" "\t" "b"]`,
+		" \n\n":              `[" " ""]`,
+	} {
+		var got []string
+		for line, err := range withoutBlankEnd(lines(strings.NewReader(input))) {
+			got = append(got, string(must(line, err)(t)))
+		}
+		equal(t, fmt.Sprintf("the commands of %q", input), fmt.Sprintf("%q", got), want)
+	}
+}
+
+func TestSubmitTakesADashForACommandOnlyWhenToldTo(t *testing.T) {
+	var line commandLine
+	_, err := newParser(t.Context(), &line).Parse([]string{"submit", "-"})
+	contains(t, "the error", fmt.Sprint(err), "to read standard input")
+	line = commandLine{}
+	must(newParser(t.Context(), &line).Parse([]string{"submit", "--", "-"}))(t)
+	equal(t, "the commands", fmt.Sprint(line.Submit.Commands), "[-]")
+}

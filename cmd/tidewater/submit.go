@@ -49,6 +49,14 @@ type numberedResult struct {
 	tidewater.Result
 }
 
+// Validate refuses the dash that stands for standard input in other programs, since no command can be taken back.
+func (c *submitCommand) Validate(line *kong.Context) error {
+	if slices.Contains(c.Commands, "-") && !slices.Contains(line.Args, "--") {
+		return errors.New(`to read standard input, leave out the "-"; to submit it as a command, put "--" before it`)
+	}
+	return nil
+}
+
 func (c *submitCommand) Run(ctx context.Context) error {
 	cluster, err := c.resolve(devcluster.Client)
 	if err != nil {

@@ -191,11 +191,11 @@ class Session:
 
     def submit(self, key: str, data: bytes) -> int:
         """Returns the command's index. After an RpcError, open the session again to learn whether it was committed."""
-        if len(data) > MAX_COMMAND_BYTES:
-            raise ValueError("a command is at most 1 MiB")
         if self._failed:
             raise RuntimeError("an earlier command has failed: open the session again")
-        self._failed = True
+        self._failed = True  # or else the next command would take this one's number
+        if len(data) > MAX_COMMAND_BYTES:
+            raise ValueError("a command is at most 1 MiB")
         index = self._send(self._turn, self.last_seq + 1, key, data)
         self._failed, self.last_seq = False, self.last_seq + 1
         return index
