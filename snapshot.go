@@ -102,7 +102,7 @@ func (r Reader) ForApplication(name string) Reader {
 //
 // A core has signed every byte that state yields. But reading may fail midway, as
 // when a newer snapshot has replaced s. So return that error, and put the new state
-// in force only after the last byte. The subscription then goes on if it can.
+// in force only after the last byte. The subscription then goes on if it can. It ends if the error is ignored.
 type RestoreFunc func(s Snapshot, state io.Reader) error
 
 // FromSnapshot has subscriptions start from the newest snapshot, if there is one
@@ -161,7 +161,9 @@ func (r *restorer) next(ctx context.Context) (subscribe.Run, error) {
 			return run, errors.New("tidewater: there is a snapshot to load, and the RestoreFunc is nil")
 		}
 		s, state := snapshotOf(run.Chunk.Snapshot), &stateReader{ctx: ctx, subscription: r.subscription, run: run}
-		if err = r.restore(s, state); err == nil {
+		if err = r.restore(s, state); err == nil && state.err != nil {
+			return run, fmt.Errorf("tidewater: the RestoreFunc has ignored an error, and may have kept a part of the snapshot at index %d: %w", s.Index, state.err)
+		} else if err == nil {
 			_, err = io.Copy(io.Discard, state) // what it has left unread
 		} else {
 			err = fmt.Errorf("restoring the snapshot at index %d: %w", s.Index, err)

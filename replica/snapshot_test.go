@@ -3,6 +3,7 @@ package replica_test
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"tidewater.example/tidewater"
@@ -338,6 +340,38 @@ func TestAReplicaOfLeasesKeepsTheCommandsThatATrimTakesDuringItsLoad(t *testing.
 		close(state.gate)
 		if err := s.await(r, end); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// cutShort is a source whose snapshots fail after 100 bytes.
+type cutShort struct{ replica.Source }
+
+func (s cutShort) FromSnapshot(restore tidewater.RestoreFunc) tidewater.Reader {
+	return s.Source.FromSnapshot(func(snapshot tidewater.Snapshot, state io.Reader) error {
+		return restore(snapshot, io.MultiReader(io.LimitReader(state, 100), iotest.ErrReader(errors.New("replaced"))))
+	})
+}
+
+// careless is a counter whose Restore takes any error for the end.
+type careless struct{ counter }
+
+func (c *careless) Restore(state io.Reader) error {
+	for values := json.NewDecoder(state); values.More(); {
+		if err := values.Decode(&c.counter); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestAReplicaEndsIfRestoreIgnoresAnErrorOfItsReader(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		end := s.publish("counter", `{"Count": 1}`+strings.Repeat(" ", 100)+`{"Count": 2}`)
+		state := new(careless)
+		if err := s.run(state, "counter", cutShort{s.Subscriber()}, end); err == nil || !strings.Contains(err.Error(), "ignored an error") {
+			t.Errorf("the replica has %+v, and the error %v", state, err)
 		}
 	})
 }

@@ -417,3 +417,25 @@ func (c *cluster) replaceMidway(from tidewater.Reader) {
 		break
 	}
 }
+
+func TestASubscriptionEndsIfItsRestoreFuncIgnoresAnError(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		client := c.dial()
+		c.submit(client, 9, 1)
+		c.publish(client, 2, randomState(40<<20)) // more than the connection's buffers take
+		source := c.subscriber(c.addresses[0]).FromSnapshot(func(s tidewater.Snapshot, state io.Reader) error {
+			if s.Index == 2 {
+				c.publish(client, 6, []byte("new"))
+				c.publish(client, 7, []byte("newer"))
+				c.must(c.cores[0].Close()) // A start serves only the last two.
+				c.start(0)
+			}
+			_, _ = io.Copy(io.Discard, state)
+			return nil
+		})
+		if command, err := c.first(source, tidewater.Position{}); err == nil || !strings.Contains(err.Error(), "ignored an error") {
+			t.Errorf("got index %d, %v", command.Index, err)
+		}
+	})
+}
