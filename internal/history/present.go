@@ -28,6 +28,12 @@ func (l Lineage) PresentEpoch(next uint64) uint64 {
 	return max(l.forkNumber(next), last+1) // v0.5.0 may have drawn the very next number for the branch
 }
 
+// EpochOf returns the epoch of one of the history's commands, or 0 if the present's proof does not recall it.
+func (p Present) EpochOf(index uint64) uint64 {
+	proof, _ := p.ReadProof() // a damaged proof is no evidence
+	return proof.Lineage.Position(index + 1).Epoch
+}
+
 // Has reports whether the present's proof shows that its history has all commands before a position.
 func (p Present) Has(at Position) bool {
 	proof, _ := p.ReadProof() // a damaged proof is no evidence

@@ -122,7 +122,9 @@ func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 			return 0, core.err
 		}
 		// After a restore during the wait, the index may be another command's.
-		firstEpoch = cmp.Or(firstEpoch, core.at.Next.LastEpoch)
+		if firstEpoch == 0 {
+			firstEpoch, a.Epoch = core.at.Next.LastEpoch, a.lastingEpoch(core.at)
+		}
 		if core.at.Next.LastEpoch != firstEpoch {
 			a.Epoch = cmp.Or(a.Epoch, firstEpoch)
 		}
@@ -133,6 +135,17 @@ func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 			return depots, err
 		}
 	}
+}
+
+// lastingEpoch returns the epoch by which the command is known after further blackouts, or 0 if a read index does not tell.
+func (a Arrival) lastingEpoch(now Index) uint64 {
+	switch {
+	case a.Index == now.Index && a.Epoch == now.Next.Epoch: // That may be a fork's number, which is forgotten unless a command follows.
+		return now.Next.LastEpoch
+	case a.Epoch != 0 || a.Index > now.Index:
+		return a.Epoch
+	}
+	return now.Next.EpochOf(a.Index)
 }
 
 // awaitAt returns a *connect.Error if another try may end otherwise.
