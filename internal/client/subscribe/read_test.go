@@ -1,6 +1,10 @@
 package subscribe_test
 
 import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +13,8 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
@@ -105,6 +111,66 @@ func TestAPageWaitsForTheCommandsThatExistedAtTheCall(t *testing.T) {
 		page := readPage(t, serveThin(t, &thinDepot{fetch: 30 * time.Millisecond}), &v1.ReadRequest{FromIndex: 1})
 		if got := len(page.GetCommands()); got != 9 {
 			t.Errorf("it has %d of 9 commands", got)
+		}
+	})
+}
+
+func TestAnEmptyPageIsIdleOnlyOnTheWordOfTheCores(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The cores' answer has the index last, and the node gets the command at index 5 after fetch.
+		last          uint64
+		answer, fetch time.Duration
+		want          string
+	}{
+		"idle":              {4, 0, time.Hour, "0 commands after 2s, stale false, stalled false"},
+		"a slow answer":     {4, time.Second, time.Hour, "0 commands after 2.5s, stale false, stalled false"},
+		"no answer":         {4, time.Hour, time.Hour, "0 commands after 3.5s, stale true, stalled false"},
+		"a late command":    {5, 0, 3 * time.Second, "1 commands after 3s, stale false, stalled false"},
+		"a missing command": {5, 0, time.Hour, "0 commands after 3.5s, stale true, stalled true"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			api := serve(t, subscriptions.Handler{
+				Source: &thinDepot{fetch: c.fetch}, End: func() uint64 { return 5 },
+				ReadIndex: func(ctx context.Context) (current.Index, error) {
+					return current.Index{Index: c.last}, wake.After(ctx, c.answer)
+				},
+			})
+			began := time.Now()
+			page := readPage(t, api, &v1.ReadRequest{FromIndex: 5})
+			got := fmt.Sprintf("%d commands after %v, stale %v, stalled %v",
+				len(page.GetCommands()), time.Since(began).Round(time.Second/2), page.GetStale(), page.GetStalled())
+			if got != c.want {
+				t.Errorf("%s: got %s, want %s", name, got, c.want)
+			}
+		})
+	}
+}
+
+func TestPollersShareOnlyQuestionsThatFollowTheirCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last, questions atomic.Uint64
+		api := serve(t, subscriptions.Handler{
+			Source: &thinDepot{fetch: time.Hour}, End: func() uint64 { return 5 },
+			ReadIndex: func(context.Context) (current.Index, error) {
+				questions.Add(1)
+				return current.Index{Index: last.Load()}, nil
+			},
+		})
+		var pollers sync.WaitGroup
+		for i := range 30 {
+			if i == 20 {
+				last.Store(5)
+			}
+			pollers.Go(func() {
+				page, err := api.Read(t.Context(), connect.NewRequest(&v1.ReadRequest{FromIndex: 5}))
+				if err != nil || i >= 20 && !page.Msg.GetStale() {
+					t.Errorf("poller %d got %v, %v", i, page, err)
+				}
+			})
+			time.Sleep(90 * time.Millisecond)
+		}
+		if pollers.Wait(); questions.Load() != 2 {
+			t.Errorf("the cores were asked %d times, want 2", questions.Load())
 		}
 	})
 }

@@ -193,7 +193,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		Node: c.node, Seeds: c.gossipSeeds(), Policy: config.Gossip, Trace: config.Trace,
 		BlockCompressor: c.compressors.blocks, HistoryCompressor: c.compressors.history,
 		Pacer: &c.history.pacer, History: readerHistory{c.history, c},
-		Cores: func() []string { return c.seats.Load().Public() }, References: c.otherMembers,
+		Cores: func() []string { return c.seats.Load().Public() }, References: c.otherMembers, ReadIndex: c.readIndex,
 	})
 	if err != nil {
 		c.node.Close()

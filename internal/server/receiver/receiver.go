@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/gossip"
@@ -90,6 +91,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	r, err = relay.Start(ctx, relay.Config{
 		Node: n, Seeds: known.all(), Policy: config.Policy, Spool: config.Spool, Trace: config.Trace,
 		ToCores: toCores, FormerUplink: uplink, References: func() []string { return reporter.Cores() }, Head: heads.At,
+		ReadIndex: func(ctx context.Context) (current.Index, error) { return reporter.Current.ReadIndex(ctx) },
 	})
 	if err != nil {
 		n.Close()

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/gossip/spread"
 	"tidewater.example/tidewater/internal/network/quota"
@@ -46,6 +47,8 @@ type Config struct {
 	History History
 	// Cores and References are as in subscriptions.Handler.
 	Cores, References func() []string
+	// ReadIndex is as in subscriptions.Handler.
+	ReadIndex current.ReadFunc
 	// Head, on a receiver, asks the cores for that of the block which holds an index. It may be nil.
 	Head func(ctx context.Context, index uint64) (*stream.Signed, error)
 	// Pacer, on a core, holds back what is sent to those who are behind.
@@ -181,7 +184,7 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 	config.Node.Handle(node.Gossip, func(conn *transport.Conn) { r.serve(conn, nil, "") })
 	subscriptions.Handler{
 		Source: r, Snapshots: r, Stale: r.stale, Stalled: r.stalled, Progress: r.progress,
-		Cores: config.Cores, References: config.References,
+		Cores: config.Cores, References: config.References, ReadIndex: config.ReadIndex,
 		End: r.streamEnd, HasLog: config.History != nil, Evidence: r.evidence,
 	}.Mount(config.Node)
 	return r, nil

@@ -9,6 +9,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/subscribe"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/rpc"
@@ -27,6 +28,8 @@ type Handler struct {
 	Stalled func(index uint64) bool
 	// End returns the index after the newest command that the node knows of. It may be nil.
 	End func() uint64
+	// ReadIndex asks the cores, before an empty page says that the stream is idle. If it is nil, End has the last word.
+	ReadIndex current.ReadFunc
 	// HasLog says that the commands before End need not come from another node.
 	HasLog bool
 	// Progress is told how far each subscription has got.
@@ -42,6 +45,7 @@ type Handler struct {
 	places      subscribe.Places
 	parking     *parking
 	turns       *turns
+	inquiries   *inquiries
 	encodings   *encodings
 	wanted      *node.Wanted
 }
@@ -55,6 +59,7 @@ func (h Handler) Mount(n *node.Node) {
 	if h.End == nil {
 		h.End = func() uint64 { return 0 }
 	}
+	h.inquiries = &inquiries{read: h.ReadIndex}
 	// Compressing would cost a relay far more than relaying does.
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),

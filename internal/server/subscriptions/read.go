@@ -56,10 +56,12 @@ func (h Handler) readPage(ctx context.Context, req *connect.Request[v1.ReadReque
 	first := subscription.At().Index
 	next, end := first, h.End()
 	due := time.Now().Add(stream.DeliveryDeadline)
+	ask, stopAsking := h.inquire()
+	defer stopAsking()
 	for !p.full() {
 		run, err := nextUntil(ctx, subscription, due, end)
 		if len(p.commands) == 0 && errors.Is(err, context.DeadlineExceeded) {
-			run, err = h.nextOrDoubt(ctx, subscription, next > first, res)
+			run, err = h.nextOrDoubt(ctx, subscription, next > first, ask, res)
 		}
 		if err != nil && len(p.commands) == 0 && !errors.Is(err, context.DeadlineExceeded) {
 			return nil, subscribe.ToConnect(err)
@@ -132,13 +134,21 @@ func presentEpoch(run subscribe.Run) uint64 {
 }
 
 // nextOrDoubt follows a wait that has left a page empty. Unless the page has moved across other keys, it would say that
-// the stream is idle. So while the node owes the reader something, the call goes on until that comes or the page can say why not.
-func (h Handler) nextOrDoubt(ctx context.Context, s *subscribe.Subscription, moved bool, page *v1.ReadResponse) (subscribe.Run, error) {
+// the stream is idle. So while the node owes the reader something, or the cores have not said that it owes nothing,
+// the call goes on until that comes or the page can say why not.
+func (h Handler) nextOrDoubt(ctx context.Context, s *subscribe.Subscription, moved bool, ask func() *inquiry, page *v1.ReadResponse,
+) (subscribe.Run, error) {
 	for {
 		page.Stale, page.Stalled = h.doubt(s)
 		owed := s.Preparing() || !moved && s.At().Index < h.End()
 		if !page.Stale && (s.Loading() || owed && ctx.Err() != nil) {
 			page.Stale, page.Stalled = true, true
+		}
+		if !page.Stale && !owed && !moved && h.ReadIndex != nil {
+			answered, exists := ask().knows(s.At().Index)
+			if owed = exists || !answered; owed && (ask().overdue() || ctx.Err() != nil) {
+				page.Stale, page.Stalled = true, exists
+			}
 		}
 		if page.Stale || !owed {
 			return subscribe.Run{}, context.DeadlineExceeded
