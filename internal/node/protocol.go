@@ -66,6 +66,11 @@ func (n *Node) Handle(p Protocol, handler func(*transport.Conn)) {
 	n.handlers[p] = handler
 }
 
+// YieldWhenIdle lets a connection that is being handled be cut for an urgent caller, if the node is full.
+func (n *Node) YieldWhenIdle(conn *transport.Conn, idleFor func() time.Duration) {
+	n.sessions.YieldWhenIdle(conn, idleFor)
+}
+
 // Dial connects to a node whose role may speak the protocol. The context covers
 // the dial alone. If that node refuses this one, Receive says why.
 func (n *Node) Dial(ctx context.Context, addr string, p Protocol) (*transport.Conn, error) {

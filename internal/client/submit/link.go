@@ -3,6 +3,7 @@ package submit
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -110,6 +111,9 @@ func (c *Client) awaitKept(ctx context.Context, l *link) (connection context.Con
 		if l.kept {
 			connection, l.hangUp = context.WithCancelCause(ctx)
 			address = l.address
+			if c.stranded() {
+				connection = transport.Urgently(connection)
+			}
 		}
 		c.mu.Unlock()
 		if connection != nil {
@@ -121,6 +125,12 @@ func (c *Client) awaitKept(ctx context.Context, l *link) (connection context.Con
 			return nil, ""
 		}
 	}
+}
+
+// stranded reports whether the client waits for something, and has no link to a core that serves.
+func (c *Client) stranded() bool {
+	waiting := !c.known || len(c.window.commands) > 0
+	return waiting && !slices.ContainsFunc(c.links, func(l *link) bool { return l.state == route.Serving })
 }
 
 // lose notes why a connection has ended. The cause is what had ended its context, if anything.

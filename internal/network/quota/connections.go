@@ -54,6 +54,8 @@ type Link struct {
 
 	pool   pool
 	expiry *time.Timer
+	// idleFor is nil unless the link may have to yield its place.
+	idleFor func() time.Duration
 }
 
 // Cut closes the link.
@@ -118,6 +120,8 @@ type Connections struct {
 	Limits Limits
 
 	handshakes handshakes
+	// displacing keeps two callers from choosing one idle link.
+	displacing sync.Mutex
 
 	mu     sync.Mutex        // guards the fields below
 	links  map[net.Conn]Link // by their TLS connection
@@ -136,14 +140,24 @@ func NewConnections(l Limits, role identity.Role) *Connections {
 	return c
 }
 
-// Add admits a session, with its Conn if it is framed, unless a limit is reached.
+// Add admits a session, with its Conn if it is framed, unless a limit is reached and no idle link yields to it.
 func (c *Connections) Add(s *transport.Session, conn *transport.Conn) error {
+	err := c.add(s, conn, nil)
+	if errors.Is(err, ErrFull) && s.Urgent {
+		return c.displace(s, conn, err)
+	}
+	return err
+}
+
+// add admits a session, in the place of another unless that is nil.
+func (c *Connections) add(s *transport.Session, conn *transport.Conn, replaces net.Conn) error {
 	l := Link{Session: s, Conn: conn}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return net.ErrClosed
 	}
+	c.remove(replaces)
 	err := c.place(&l)
 	if err != nil {
 		return err
@@ -178,6 +192,10 @@ func (c *Connections) place(l *Link) (refusal error) {
 func (c *Connections) Remove(tls net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.remove(tls)
+}
+
+func (c *Connections) remove(tls net.Conn) {
 	l, ok := c.links[tls]
 	if !ok {
 		return

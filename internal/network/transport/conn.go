@@ -93,6 +93,9 @@ func (c *Conn) Peer() identity.Peer { return c.session.Peer }
 // RemoteAddr returns the other end's address, as this end sees it.
 func (c *Conn) RemoteAddr() net.Addr { return c.session.TLS.RemoteAddr() }
 
+// TLS returns that of the connection's Session.
+func (c *Conn) TLS() net.Conn { return c.session.TLS }
+
 // Receive waits for the next frame. It reads it into alloc(n), which declines the
 // frame if its capacity is less than n; with a nil alloc, into new memory. An error
 // ends the connection, and wraps io.EOF if the peer closed it between frames.

@@ -44,6 +44,8 @@ type Session struct {
 	TLS      *tls.Conn
 	Peer     identity.Peer
 	Protocol string
+	// Urgent says that an accepted caller has dialed Urgently.
+	Urgent bool
 
 	// shown is the certificate that the end which dialed had as it began.
 	shown  identity.Peer
@@ -76,6 +78,9 @@ func (e *Endpoint) connect(ctx context.Context, addr, protocol string, servers [
 	}
 	reachedAt := time.Now()
 	config := e.Credentials.ClientTLS(servers, protocol)
+	if optionsOf(ctx).urgent {
+		config.NextProtos = append(config.NextProtos, urgentHint)
+	}
 	s := &Session{dialed: true, secure: func(c net.Conn) *tls.Conn { return tls.Client(c, config) }}
 	s.shown = e.Credentials.Self()
 	if err := e.handshake(ctx, plain, s); err != nil {

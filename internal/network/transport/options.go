@@ -13,6 +13,7 @@ type dialOptions struct {
 	network     Network
 	reachWithin time.Duration
 	reached     func()
+	urgent      bool
 }
 
 type dialOptionsKey struct{}

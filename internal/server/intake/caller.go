@@ -43,6 +43,8 @@ type caller struct {
 	claimed int
 	// excusedUntil is until when it is told that its large commands are under way.
 	excusedUntil time.Time
+	// askedAt is when it began, or last asked for more than a pong.
+	askedAt time.Time
 	// sending counts the answers of the response that was last handed out.
 	sending int
 	// next is the response being gathered, or nil.
@@ -85,6 +87,17 @@ func (s *caller) response() *v1.PipelineResponse {
 // owed reports whether the caller waits for anything.
 func (s *caller) owed() bool { return s.due > 0 || s.opening != nil }
 
+// idleFor returns for how long a caller has only pinged. Nobody is idle at a core that does not serve: all clients
+// then look for another link, and would only take each other's places.
+func (in *Intake) idleFor(s *caller) time.Duration {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.state != Serving || s.owed() || s.holding || s.claimed > 0 {
+		return 0
+	}
+	return time.Since(s.askedAt)
+}
+
 // open begins a call for a holder of credentials.
 func (in *Intake) open(peer identity.Peer) *caller {
 	id := sequencer.HolderOf(peer.Name)
@@ -95,7 +108,7 @@ func (in *Intake) open(peer identity.Peer) *caller {
 		h = &holder{id: id, lines: map[stream.ClientID]*line{}}
 		in.holders[id] = h
 	}
-	s := &caller{wake: wake.New(), holder: h, name: peer.Name, allowed: peer.Allowed, call: rand.Uint64()}
+	s := &caller{wake: wake.New(), holder: h, name: peer.Name, allowed: peer.Allowed, call: rand.Uint64(), askedAt: time.Now()}
 	h.callers++
 	in.callers[s] = struct{}{}
 	return s
@@ -193,6 +206,9 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 		defer in.queue.memory.giveBack(s)
 	}
 	s.received(r.GetTellReceiving())
+	if len(commands) > 0 || r.GetRegister() || r.GetOpen() != nil {
+		s.askedAt = time.Now()
+	}
 	if r.GetWithdraw() {
 		in.withdraw(s)
 	}

@@ -37,10 +37,10 @@ func (in *Intake) Mount(n *node.Node) {
 		Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls,
 		Endless: path, // withCaller bounds each message
 	})
-	n.Handle(node.Submit, in.serveFrames)
+	n.Handle(node.Submit, func(conn *transport.Conn) { in.serveFrames(n, conn) })
 }
 
-func (in *Intake) serveFrames(conn *transport.Conn) {
+func (in *Intake) serveFrames(n *node.Node, conn *transport.Conn) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() { // a caller that waits for room reads nothing, so it needs telling
@@ -49,6 +49,7 @@ func (in *Intake) serveFrames(conn *transport.Conn) {
 	}()
 	s := in.open(conn.Peer())
 	defer in.end(s)
+	n.YieldWhenIdle(conn, func() time.Duration { return in.idleFor(s) })
 	call := &submit.Framed[*v1.PipelineResponse, v1.PipelineRequest, *v1.PipelineRequest]{
 		Conn: conn,
 		Admit: func(bytes int) error {
