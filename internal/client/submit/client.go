@@ -300,12 +300,15 @@ func (c *Client) Explain(err error) error {
 	return c.explain(err)
 }
 
+// earlyCopyBytes is the largest command that is copied outside the lock. Callers that wait for room hold no copy of a larger one.
+const earlyCopyBytes = 32 << 10
+
 func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func(Result)) (*command, error) {
 	cmd, err := &command{key: key, done: done}, CheckCommand(key, data)
 	if err == nil {
 		err = c.checkAllowed(key)
 	}
-	if err == nil {
+	if err == nil && len(data) <= earlyCopyBytes {
 		cmd.data = bytes.Clone(data)
 	}
 	c.mu.Lock()
@@ -316,6 +319,9 @@ func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func
 	if err != nil {
 		c.window.failed = true
 		return nil, err
+	}
+	if len(data) > earlyCopyBytes {
+		cmd.data = bytes.Clone(data)
 	}
 	cmd.queuedAt = time.Since(c.started)
 	c.window.push(cmd)

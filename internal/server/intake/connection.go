@@ -42,10 +42,14 @@ func (in *Intake) join(s *caller, address string) (leave func()) {
 	}
 }
 
-// overdraw grants a claim that cannot wait. A holder may so come to the whole limit,
-// and all together to twice that.
+// overdraw grants a claim that cannot wait, while all together are within the limit.
+// A holder that is within its part may take them to twice that.
 func (m *memory) overdraw(s *caller, bytes int) error {
-	if h := s.holder; !m.fits(h, bytes) && (h.claimed+bytes > m.limit || m.claimed+bytes > 2*m.limit) {
+	most := m.limit
+	if h := s.holder; h.claimed == 0 || m.withinPart(h, bytes) {
+		most *= 2
+	}
+	if !m.fits(s.holder, bytes) && m.claimed+bytes > most {
 		return rpc.Refusal(connect.CodeResourceExhausted, fmt.Errorf(
 			"%w: over the limit of %d MiB of messages at once, for calls that share a connection", submit.ErrRefused, m.limit>>20))
 	}

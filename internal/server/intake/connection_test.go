@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
@@ -51,4 +52,40 @@ func TestCallsThatShareAConnectionNeverWaitUnread(t *testing.T) {
 		}
 	}
 	c.awaitClaims("all is given back", func(bytes, waiting int) bool { return bytes == 0 && waiting == 0 })
+}
+
+func TestASecondNameOverdrawsNothingPastTheLimit(t *testing.T) {
+	const size, calls = 512 << 10, 12
+	const limit = 8 * (size + 1<<10) // eight messages, of which two are a holder's part
+	c := newCluster(t, 1, sequencer.DefaultLimits)
+	c.cores[0].SetClaimBytes(limit)
+	c.register(2 * calls)
+	d := c.door()
+	ended := make(chan error, 2*calls)
+	read := 0
+	for i, fit := range []int{8, 2} {
+		service := d.service(identity.Client, fmt.Sprint("app-", i), connect.WithGRPC())
+		_, err := service.Submit(t.Context(), connect.NewRequest(&v1.SubmitRequest{Seq: 1})) // makes the connection
+		if connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Fatal(err)
+		}
+		for call := range calls {
+			go func() {
+				request := &v1.SubmitRequest{Client: uint64(i*calls + call + 1), Seq: 1, Data: make([]byte, size)}
+				_, err := service.Submit(t.Context(), connect.NewRequest(request))
+				ended <- err
+			}()
+		}
+		c.awaitClaims("each is read or refused", func(bytes, _ int) bool { return bytes/size+len(ended) == (i+1)*calls })
+		read += fit
+		if bytes, _ := c.cores[0].Claims(); bytes/size != read {
+			t.Errorf("%d names have %d messages read, want %d", i+1, bytes/size, read)
+		}
+	}
+	c.serve()
+	for range 2 * calls {
+		if err := <-ended; err != nil {
+			expectRefusal(t, err, connect.CodeResourceExhausted)
+		}
+	}
 }

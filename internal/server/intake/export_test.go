@@ -23,3 +23,10 @@ func (in *Intake) Claims() (bytes, waiting int) {
 	}
 	return in.queue.memory.claimed, waiting
 }
+
+// Lent returns what the reserves have lent.
+func (in *Intake) Lent() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.queue.memory.reserves[0].lent + in.queue.memory.reserves[1].lent
+}

@@ -14,7 +14,7 @@ const (
 	// ping or a lone command never waits for memory.
 	freeBytes = 4 << 10
 	// claimBytes is shared by the holders that have claims. One of them gets a
-	// quarter at most, and may always have one message.
+	// quarter at most. One that has none may also borrow from a reserve.
 	claimBytes = 256 << 20
 	claimParts = 4
 )
@@ -41,6 +41,8 @@ type holder struct {
 	// same pace; paced is how many each would have got by now.
 	claims []*claim
 	paced  int64
+	// loan is what it owes a reserve.
+	loan loan
 }
 
 // claim is a wish to read a message.
@@ -58,25 +60,47 @@ type memory struct {
 	overdrawn int
 	// holders counts those that have claimed any.
 	holders int
+	// reserves are for small messages, and for large ones.
+	reserves [2]reserve
 }
 
 func (m *memory) fits(h *holder, bytes int) bool {
-	return h.claimed == 0 || m.claimed-m.overdrawn+bytes <= m.limit && h.claimed+bytes <= m.limit/max(m.holders, claimParts)
+	if h.claimed == 0 {
+		return len(m.reserveFor(bytes).line) == 0 && m.fitsFirst(bytes)
+	}
+	return m.withinLimit(bytes) && m.withinPart(h, bytes)
 }
 
-// release gives back bytes of a holder's, and grants its claims that then fit.
+func (m *memory) withinLimit(bytes int) bool { return m.claimed-m.overdrawn+bytes <= m.limit }
+
+func (m *memory) withinPart(h *holder, bytes int) bool {
+	return h.claimed+bytes <= m.limit/max(m.holders, claimParts)
+}
+
+// release gives back bytes of a holder's, and grants the claims that then fit.
 func (m *memory) release(h *holder, bytes int) {
 	m.charge(h, -bytes)
 	for len(h.claims) > 0 && m.fits(h, h.claims[0].bytes) {
-		c := h.claims[0]
-		h.paced += int64(c.bytes / len(h.claims))
-		h.claims[0], h.claims = nil, h.claims[1:]
-		m.grant(c.caller, c.bytes)
-		close(c.granted)
+		m.grantNext(h)
 	}
+	if len(h.claims) > 0 && h.claimed == 0 {
+		m.reserveFor(h.claims[0].bytes).join(h)
+	}
+	m.serveLines()
+}
+
+func (m *memory) grantNext(h *holder) {
+	c := h.claims[0]
+	h.paced += int64(c.bytes / len(h.claims))
+	h.claims[0], h.claims = nil, h.claims[1:]
+	m.grant(c.caller, c.bytes)
+	close(c.granted)
 }
 
 func (m *memory) grant(s *caller, bytes int) {
+	if s.holder.claimed == 0 && !m.withinLimit(bytes) && m.fitsFirst(bytes) {
+		s.holder.loan = m.reserveFor(bytes).lend(bytes)
+	}
 	s.claimed += bytes
 	m.charge(s.holder, bytes)
 }
@@ -85,6 +109,7 @@ func (m *memory) charge(h *holder, bytes int) {
 	m.holders += min(h.claimed+bytes, 1) - min(h.claimed, 1)
 	m.overdrawn += max(h.claimed+bytes, m.limit/claimParts) - max(h.claimed, m.limit/claimParts)
 	m.claimed, h.claimed = m.claimed+bytes, h.claimed+bytes
+	h.loan.repay(-bytes)
 }
 
 // giveBack releases what a caller has claimed and not queued, and drops its wish for more.

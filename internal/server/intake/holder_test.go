@@ -260,3 +260,35 @@ func TestCallsThatDoNotReadAreBounded(t *testing.T) {
 		}
 	})
 }
+
+// While a core takes nothing, a crowd of names gets the limit and one reserve read. A small message passes them, and in the end all are served.
+func TestACrowdOfNamesStaysWithinTheMemory(t *testing.T) {
+	const names, size, limit, fit = 20, 300 << 10, 8 * (301 << 10), 9
+	c := newCluster(t, 1, sequencer.DefaultLimits)
+	c.cores[0].SetClaimBytes(limit)
+	c.register(names + 1)
+	d := c.door()
+	var senders sync.WaitGroup
+	start := func(id uint64, bytes int) {
+		senders.Go(func() {
+			if err := overFrames(t.Context(), d, fmt.Sprint("depot-", id), id, make([]byte, bytes)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for id := range uint64(names) {
+		start(id+1, size)
+	}
+	c.awaitClaims("all have come", func(bytes, waiting int) bool { return bytes/size+waiting == names })
+	if bytes, _ := c.cores[0].Claims(); bytes/size != fit {
+		t.Errorf("%d messages are read, want %d", bytes/size, fit)
+	}
+	start(names+1, size/2)
+	c.awaitClaims("a small message is read", func(bytes, _ int) bool { return bytes >= fit*size+size/2 })
+	c.serve()
+	senders.Wait()
+	if got := len(c.delivered()); got != names+1 {
+		t.Errorf("%d commands were delivered", got)
+	}
+	c.awaitClaims("all is given back", func(bytes, waiting int) bool { return bytes == 0 && waiting == 0 && c.cores[0].Lent() == 0 })
+}
