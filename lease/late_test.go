@@ -142,11 +142,15 @@ func TestAClaimWithAnotherHoldersIDGetsNoLease(t *testing.T) {
 }
 
 func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
-	for rounds, want := range map[int]time.Duration{1: 2 * time.Second, 2: 40 * time.Second} {
+	type slow struct {
+		rounds int
+		still  bool // as bob joins the line
+	}
+	for lag, want := range map[slow]time.Duration{{1, false}: 2 * time.Second, {1, true}: 2 * time.Second, {2, false}: 2 * time.Second, {2, true}: 40 * time.Second} {
 		simulate(t, func(t *testing.T, s *simulated, ada *lease.Client) {
 			bob := lease.NewClient(s, &s.table)
 			s.lag = 20 * time.Second
-			for range rounds {
+			for range lag.rounds {
 				var calls sync.WaitGroup
 				for range 3 {
 					calls.Go(func() { _ = bob.Withdraw(t.Context(), "other", "1") })
@@ -155,29 +159,34 @@ func TestOnlyALastingLagLengthensADeadWaitersTurn(t *testing.T) {
 			}
 			s.lag = 0
 			held, err := ada.Acquire(t.Context(), "route", "ada", time.Hour)
-			time.AfterFunc(time.Second/2, func() { s.refusals.Store(math.MaxInt64) }) // so bob cannot say that his call ends
-			_, _ = bob.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "stays", Patience: time.Second})
+			if lag.still {
+				s.lag = 20 * time.Second
+			}
+			time.AfterFunc(50*time.Second, func() { s.refusals.Store(math.MaxInt64) }) // so bob cannot say that his call ends
+			_, _ = bob.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "stays", Patience: time.Minute})
 			time.Sleep(time.Minute)
+			s.lag = 0
 			s.refusals.Store(0)
 			err = errors.Join(err, ada.Release(t.Context(), held))
 			freed := time.Now()
 			_, claimErr := ada.Claim(t.Context(), lease.Claim{Name: "route", Holder: "carl", TTL: time.Hour, Patience: lease.Forever})
 			if err := errors.Join(err, claimErr); err != nil || time.Since(freed) != want {
-				t.Errorf("after %d slow rounds the next waited %v, want %v: %v", rounds, time.Since(freed), want, err)
+				t.Errorf("after a lag of %+v the next waited %v, want %v: %v", lag, time.Since(freed), want, err)
 			}
 		})
 	}
 }
 
 func TestAWithdrawalIsNeverForgotten(t *testing.T) {
-	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+	simulateKnownIn6(t, "the withdrawn claim ends with a grant", func(t *testing.T, s *simulated, client *lease.Client) error {
 		for i := range 4200 {
 			time.Sleep(time.Hour)
 			s.apply([]byte(`{"lease":"withdraw","name":"route","id":"` + fmt.Sprint(i) + `"}`))
 		}
 		if _, err := client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "bob", TTL: time.Hour, ID: "0"}); !errors.Is(err, lease.ErrEnded) {
-			t.Errorf("the withdrawn claim ended with %v", err)
+			return fmt.Errorf("the withdrawn claim ends with %w", cmp.Or(err, errors.New("a grant")))
 		}
+		return nil
 	})
 }
 
@@ -320,7 +329,5 @@ func TestALateReleaseEndsTheAttemptOfALeaseOfFormat5(t *testing.T) {
 			t.Errorf("after a renewal in format %d: %v", later, err)
 		}
 	}
-	if err := repeatAfterALateRelease(t, false, 7); err != nil {
-		t.Error("without a renewal:", err)
-	}
+	onlyInFormat6(t, "the repeat is not ended, and its verdict is a grant", func(later int) error { return repeatAfterALateRelease(t, false, later) })
 }

@@ -51,10 +51,12 @@ type member struct {
 	// unsynced counts the records that wait while the disk hangs.
 	hangs    bool
 	unsynced int
+	// readsHang leaves each request for a parked slot unanswered.
+	readsHang bool
 	// decided holds the number of each request to register, in the order decided.
 	decided []uint64
-	// read is the last round of reads that has ended.
-	read uint64
+	// read is the last round of reads that has ended, and readIndex its answer.
+	read, readIndex uint64
 	// serves counts the requests for blocks, none of which is answered.
 	serves int
 	// holes are those of its log.
@@ -138,14 +140,16 @@ func (s *script) step(c record.Core, heardBy ...record.Core) {
 		m.Synced(s.now, m.unsynced)
 		m.unsynced = 0
 	}
-	if effects.Unpark.Slot > 0 {
+	if effects.Unpark.Slot > 0 && !m.readsHang {
 		m.Unparked(s.now, m.parked(effects.Unpark.Slot))
 	}
 	for _, checkpoint := range effects.Checkpoints {
 		m.checkpoints = append(m.checkpoints, checkpoint.Header.Number)
 	}
 	m.filled = append(m.filled, effects.Fill...)
-	m.read = max(m.read, effects.Read.Round)
+	if effects.Read.Round > m.read {
+		m.read, m.readIndex = effects.Read.Round, effects.Read.Index
+	}
 	m.serves += len(effects.Serves)
 	for _, outcome := range effects.Outcomes {
 		m.decided = append(m.decided, outcome.Seq)

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -44,19 +44,28 @@ type Subscriber struct {
 	Age time.Duration
 	// Guest is set for a worker of another node, which is not missed here.
 	Guest bool
-	// Unheard is set for a guest until that node has answered it, and so can have declared it. It is a stray: see stray.go.
+	// Unheard is set for a guest until that node has told it that it is declared. It is a stray: see stray.go.
 	Unheard bool
+	// Home stands for a guest's own node, or is empty: see guest.go.
+	Home string
 	// Holder is the name in the credentials of a subscriber in another process.
 	Holder string
 	// ReadsFormat is the latest that it reads, if it is in another process and decodes blocks itself.
 	ReadsFormat uint32
+	// Line is the connection of a call from another process.
+	Line Line
+}
+
+// Line is a connection, which belongs to one process and ends with it.
+type Line interface {
+	Ended() bool
 }
 
 func (who Subscriber) isWorker() bool { return who.Name != "" && !who.Guest }
 
 // process returns what stays the same from call to call.
 func (who Subscriber) process() Subscriber {
-	who.Unheard, who.Age = false, 0
+	who.Unheard, who.Age, who.Line, who.Home = false, 0, nil, ""
 	return who
 }
 
@@ -97,13 +106,20 @@ type Board struct {
 	started time.Time
 	// claimed and changed are as in Claimed and Changed.
 	claimed, changed wake.Signal
-	complete         atomic.Bool
 
 	mu      sync.Mutex // guards all below, the readers and the workers
 	readers map[Subscriber]*Reader
 	// workers has them by name and id, and listed is how many of them are.
 	workers map[string]map[string]*worker
 	listed  int
+	// queued is how many wait for room, and overrun says that further ones may have been dropped: see queue.go.
+	queued  int
+	overrun bool
+	// complete is as in SetComplete, which was last called at completeAt. newcomerAt is the latest start of a worker's process.
+	complete               bool
+	completeAt, newcomerAt time.Duration
+	// guests has the latest process of each worker that has told its home.
+	guests map[visit]*Reader
 	// heardGuests is as in noteHeard.
 	heardGuests map[string]struct{}
 	// uninformed is as in SetUninformed.
@@ -122,6 +138,7 @@ func NewBoard() *Board {
 	return &Board{
 		started: time.Now(), claimed: wake.New(), changed: wake.New(),
 		readers: map[Subscriber]*Reader{}, workers: map[string]map[string]*worker{}, heardGuests: map[string]struct{}{},
+		guests: map[visit]*Reader{},
 	}
 }
 
@@ -177,6 +194,9 @@ func (b *Board) Open(who Subscriber, next Position, prefixes ...string) (*Reader
 	r.open++
 	r.keys = keys
 	if r.picksInstance() {
+		if who.Worker == "" {
+			r.trail.changeLine(now, who, r.applied.Load(), next)
+		}
 		r.trail.begin(now, next, r.open)
 		r.heedTrail()
 	}
@@ -193,8 +213,9 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 		return r, nil
 	}
 	r := &Reader{board: b, who: who, changedAt: now, cameAt: now, startedAt: now - who.Age}
-	var err error
+	err := b.admitGuest(now, r)
 	switch {
+	case err != nil:
 	case who.isWorker():
 		err = b.worker(now, who.Name, who.Worker).admit(now, r)
 	case who.isStray() && !b.wasHeard(who.Name, who.strayID()): // or else the call has been overtaken
@@ -202,6 +223,9 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if who.isWorker() {
+		b.newcomerAt = max(b.newcomerAt, r.startedAt)
 	}
 	b.readers[who.process()] = r
 	return r, nil
@@ -211,6 +235,9 @@ func (b *Board) reader(now time.Duration, who Subscriber) (*Reader, error) {
 func (b *Board) drop(r *Reader) {
 	if b.readers[r.who.process()] == r {
 		delete(b.readers, r.who.process())
+	}
+	if b.guests[r.who.visit()] == r {
+		delete(b.guests, r.who.visit())
 	}
 	if r.worker != nil {
 		delete(r.worker.processes, r)
@@ -269,13 +296,7 @@ func (b *Board) Report(who Subscriber, next Position, last bool, prefixes ...str
 // mayBeginWithReport reports whether a process that has made no call is put on the board, as one that reads at a standby is.
 func (b *Board) mayBeginWithReport(who Subscriber, last bool) bool {
 	w := b.workers[who.Name][who.Worker]
-	switch {
-	case !who.isWorker():
-		return false
-	case w == nil:
-		return b.listed < MaxWorkers
-	}
-	return !last || len(w.processes) == 0 // One that has ended replaces nobody.
+	return who.isWorker() && (w == nil || !last || len(w.processes) == 0) // One that has ended replaces nobody.
 }
 
 // Beyond returns how many commands exist after an index, and for how long the first has been known.
@@ -315,7 +336,7 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	now := b.lock()
 	defer b.mu.Unlock()
 	s.LagSeconds = known.Silence.Seconds()
-	byKey, crowded := map[string]*v1.Progress{}, false
+	byKey := map[string]*v1.Progress{}
 	show := func(key string, p *v1.Progress) {
 		p.Name = key
 		byKey[key] = combine(byKey[key], p)
@@ -338,30 +359,39 @@ func (b *Board) Describe(s *v1.NodeStatus, known Stream) {
 	for name := range b.workers {
 		for _, w := range b.workersOf(now, name) {
 			key := w.key()
-			if !w.listed && b.listed >= MaxWorkers {
-				key, crowded = "", true
+			if w.queued || (!w.listed && b.listed >= MaxWorkers) {
+				key = queuedKey
 			}
-			doubted := b.uninformed
+			needed, placed := uint64(math.MaxUint64), false
+			if b.uninformed {
+				needed = 0
+			}
 			for r := range w.ownProcesses {
 				showReader(key, r)
-				doubted = doubted || r.isAmbiguous(now) || w.lacksKeys(r)
+				at := r.applied.Load()
+				if lowest := r.trail.lowest(now, at); lowest.Index < at.Index {
+					needed = min(needed, lowest.Index)
+				}
+				if placed = true; r.isAmbiguous(now) || w.lacksKeys(r) {
+					needed = 0
+				}
 			}
-			if key == "" {
-				continue
-			}
-			if byKey[key] == nil {
+			if !placed {
 				show(key, b.judgeAbsent(now, w))
 				s.LagSeconds = max(s.LagSeconds, byKey[key].GetLagSeconds())
 			}
-			byKey[key].Guest, byKey[key].Short = !w.listed, w.Shared()
-			if doubted {
-				byKey[key].NeededIndex = new(uint64(0))
+			byKey[key].Guest, byKey[key].Short = !w.listed, byKey[key].GetShort() || w.Shared()
+			if needed < math.MaxUint64 {
+				byKey[key].NeededIndex = lower(byKey[key].NeededIndex, &needed)
 			}
 		}
 	}
+	if b.overrun {
+		show(queuedKey, &v1.Progress{Guest: true, Cause: health.Application})
+	}
 	s.Progress = slices.SortedFunc(maps.Values(byKey), worstFirst)
-	if crowded {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("there are over %d workers, so some are not declared: retire those that have gone", MaxWorkers))
+	if byKey[queuedKey] != nil {
+		s.Warnings = append(s.Warnings, b.crowdWarning())
 	}
 }
 
@@ -373,12 +403,21 @@ func combine(one, other *v1.Progress) *v1.Progress {
 	oldest := cmp.Or(min(one.GetReadsFormat(), other.GetReadsFormat()), one.GetReadsFormat(), other.GetReadsFormat())
 	subscribers := one.GetSubscribers() + other.GetSubscribers()
 	worse := slices.MinFunc([]*v1.Progress{one, other}, worstFirst)
+	worse.Short, worse.NeededIndex = one.GetShort() || other.GetShort(), lower(one.NeededIndex, other.NeededIndex)
 	worse.Subscribers, worse.ReadsFormat = subscribers, oldest
 	slower := slices.MinFunc([]*v1.Progress{worse, one, other}, func(a, b *v1.Progress) int { return cmp.Compare(a.GetNextIndex(), b.GetNextIndex()) })
 	if worse.GetName() != "" && !health.Undone(worse) { // The retention goes by a worker's place.
 		worse.NextIndex, worse.Epoch, worse.LagCommands, worse.LagSeconds = slower.GetNextIndex(), slower.GetEpoch(), slower.GetLagCommands(), slower.GetLagSeconds()
 	}
 	return worse
+}
+
+// lower takes nil for no bound.
+func lower(a, b *uint64) *uint64 {
+	if a == nil || (b != nil && *b < *a) {
+		return b
+	}
+	return a
 }
 
 // judgeAbsent describes a worker that has not been here since the node's start, and so has no position.
