@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
@@ -75,4 +78,42 @@ func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 			knownbug.Sometimes(t, "A crowd of readers can take a receiver past 200 MiB", fmt.Sprintf("the receiver took <=%d MiB", knownMiB), excess)
 		})
 	}
+}
+
+func TestManyLargeSubmitsFitInACoresMemory(t *testing.T) {
+	const callers, commandBytes, coreBytes = 200, 1_000_000, 1050 << 20
+	processtest.Parallel(t, processtest.LargeCluster)
+	d, ctx := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0"), testContext(t)
+	core, command := d.nodes[0], make([]byte, commandBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(command)
+	body := must(json.Marshal(map[string][]byte{"data": command}))(t)
+	var crowd sync.WaitGroup
+	for _, holder := range []string{devcluster.Client, devcluster.Operator} {
+		client := caller{must(identity.Load(devcluster.CredentialsFile(d.dir, holder)))(t), core}.connection(t)
+		for range callers {
+			crowd.Go(func() {
+				for ctx.Err() == nil {
+					answer, err := client.Post(core.API+tidewaterv1connect.SubmitServiceSubmitProcedure, "application/json", bytes.NewReader(body))
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					_ = answer.Body.Close() // the status says enough
+					if answer.StatusCode == http.StatusOK {
+						return
+					}
+					time.Sleep(time.Second)
+				}
+				t.Error("a command was never committed")
+			})
+		}
+	}
+	crowd.Wait()
+	peak := must(must(procfs.NewProc(core.PID))(t).NewStatus())(t).VmHWM
+	t.Logf("the core took %d MiB", peak>>20)
+	var excess error
+	if peak > coreBytes {
+		excess = fmt.Errorf("the core took %d MiB", peak>>20)
+	}
+	knownbug.Sometimes(t, "Hundreds of large submits at once can take a core past 1,050 MiB", "the core took <=1600 MiB", excess)
 }
