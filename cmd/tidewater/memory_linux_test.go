@@ -115,5 +115,5 @@ func TestManyLargeSubmitsFitInACoresMemory(t *testing.T) {
 	if peak > coreBytes {
 		excess = fmt.Errorf("the core took %d MiB", peak>>20)
 	}
-	knownbug.Sometimes(t, "Hundreds of large submits at once can take a core past 1,050 MiB", "the core took <=1600 MiB", excess)
+	knownbug.Sometimes(t, "Hundreds of large submits at once can take a core past 1,050 MiB", "the core took <=2048 MiB", excess)
 }
