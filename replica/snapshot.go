@@ -18,12 +18,13 @@ func (r *Replica[V]) restore(s tidewater.Snapshot, state io.Reader) error {
 	defer r.yieldTurn()
 	source := &watchedReader{Reader: state}
 	err := r.state.Restore(r.life, s, source)
-	if err == nil && source.failed {
+	switch {
+	case err == nil && source.failed:
 		err = fmt.Errorf("restoring the snapshot at index %d: Restore has ignored an error of its reader, and may have kept a part of the state", s.Index)
 		r.end(err)
-	} else if errors.Is(err, tidewater.ErrSnapshotUnusable) {
+	case errors.Is(err, tidewater.ErrSnapshotUnusable):
 		r.config.Logger.Warn("cannot restore a snapshot; trying the one before, or the log", "application", s.Application, "index", s.Index, "error", err)
-	} else if err != nil && !source.failed {
+	case err != nil && !source.failed:
 		r.end(fmt.Errorf("restoring the snapshot at index %d: %w", s.Index, err)) // before anybody reads a state that may have changed
 	}
 	if err != nil {
