@@ -8,3 +8,4 @@
 
 **Tests.** `TestNoPageCallsTheStreamIdleBesideACoreThatWasJustCutOff`, of whose ten cuts four failed before, `TestAnEmptyPageIsIdleOnlyOnTheWordOfTheCores` and `TestPollersShareOnlyQuestionsThatFollowTheirCalls`.
 The first was wrong at first: the other cores dialed the depot, which so was never cut off.
+The relay's stand-ins for cores served no read index, so their receivers never said idle. They now do.

@@ -3,6 +3,7 @@
 package relaytest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/admin"
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/fleet"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -114,11 +116,17 @@ func (c *Cores) Resume() {
 		}
 		n.Describe(r.Describe)
 		fleet.NewView(n, fleet.ViewConfig{DataDir: c.t.TempDir(), Progress: r.Progress(), Metadata: noMetadata}) // or receivers' reports would count as refusals
+		current.Mount(n, c.readIndex)
 		r.SetLive(true)
 		n.Serve()
 		s.relay = r
 		c.sources = append(c.sources, s)
 	}
+}
+
+func (c *Cores) readIndex(context.Context) (current.Index, error) {
+	last := c.log.Last()
+	return current.IndexAt(max(last.NextIndex(), 1)-1, c.log.Epoch(), last, stream.Proof{}), nil
 }
 
 func noMetadata() (metadata.State, <-chan struct{}) { return metadata.State{}, nil }
