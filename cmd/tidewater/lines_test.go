@@ -77,7 +77,7 @@ func TestLinesAreReadAsSavedOrRefused(t *testing.T) {
 
 func TestBlankLinesAtTheEndAreNoCommands(t *testing.T) {
 	for input, want := range map[string]string{
-		"a\n\n": `["a"]`, "a\r\n\r\n\r\n": `["a"]`, "\na\n\n\nb\n": `["" "a" "" "" "b"]`, "\n": `[""]`, "a\n \n": `["a" " "]`,
+		"a\n\n": `["a"]`, "a\r\n\r\n\r\n": `["a"]`, "\na\n\n\nb\n": `["" "a" "" "" "b"]`, "\n": `[""]`, "a\n \n": `["a"]`,
 	} {
 		var got []string
 		for command, err := range withoutBlankEnd(lines(strings.NewReader(input))) {

@@ -12,3 +12,5 @@
 A list of the keys that are guards would miss the next one, so the rule names those that are not.
 
 **Cost.** A file with such an empty key is refused, and says why. A last command of only spaces must be an argument, or come with `--json`.
+
+`TestBlankLinesAtTheEndAreNoCommands` had one row that expected the line of spaces as a command. It now expects none.
