@@ -174,7 +174,13 @@ func (n *Node) settleGap() {
 }
 
 // nearestMark returns the first after the applied slots: of this core's gap, of those in some promises, or of a log with a hole.
+//
+// A machine that has since been replaced or restarted proves nothing: a leader may rename its slots without that run's word.
 func (n *Node) nearestMark(promises Set) (nearest record.Mark, found bool) {
+	promises = promises.Where(func(c record.Core) bool {
+		s := n.promises[c].Status
+		return n.current(s) && n.view.Peers[c].Run == s.Run
+	})
 	for c := range promises.All() {
 		mark, ok := n.markPastHole(n.promises[c].Status)
 		if ok && (!found || mark.Slot < nearest.Slot) {
@@ -198,13 +204,11 @@ func (n *Node) nearestMark(promises Set) (nearest record.Mark, found bool) {
 // copy, and no checkpoint follows it before a quorum has it. But the votes still have its values, and the trail proves them.
 //
 // A trail leaves out branches. So all that the sender has applied must be in blocks, and those of this core's branch.
-// A machine that has since been replaced or restarted proves nothing: a leader may rename its slots without that run's word.
 func (n *Node) markPastHole(s *Status) (record.Mark, bool) {
 	last := n.seq.Last()
 	_, holed := s.Holes.At(last.Number + 1)
 	sameBranch := s.Dropped == s.Applied && s.InBranch == last.Branch
-	stillRuns := n.current(s) && n.view.Peers[s.From].Run == s.Run
-	return record.Mark{Slot: s.Applied, Trail: s.Promise.Trail}, holed && sameBranch && stillRuns && s.Applied > n.me.Applied
+	return record.Mark{Slot: s.Applied, Trail: s.Promise.Trail}, holed && sameBranch && s.Applied > n.me.Applied
 }
 
 // highestHeardOf returns a slot's decision, or else its proposal of the highest ballot, here or in some promises.

@@ -21,9 +21,14 @@ func TestThePromiseOfAnEarlierRunProvesNoVote(t *testing.T) {
 	outlivePromise(t, 5, func(s *script, voter record.Voter) { s.boot(0, record.State{Voter: voter}) })
 }
 
-// outlivePromise has core 2 hold a promise of core 0, whose only block is damaged. That then loses its disk, and the slot moves to a new branch.
-// Of more than three cores, the others recover without it.
+// outlivePromise has core 2 hold a promise of core 0, whose only block is damaged, or which has passed that slot. Core 0 then loses
+// its disk, and the slot moves to a new branch. Of more than three cores, the others recover without it.
 func outlivePromise(t *testing.T, size int, loseDisk func(*script, record.Voter)) {
+	t.Run("a hole", func(t *testing.T) { outliveMark(t, size, false, loseDisk) })
+	t.Run("a gap", func(t *testing.T) { outliveMark(t, size, true, loseDisk) })
+}
+
+func outliveMark(t *testing.T, size int, passed bool, loseDisk func(*script, record.Voter)) {
 	ballot := record.Ballot{Round: 1, Run: 99}
 	voter := record.Voter{Whole: true, Promised: ballot, Incarnations: record.Incarnations{1, 1, 1}}
 	voted := func(recovered bool) record.State {
@@ -51,8 +56,14 @@ func outlivePromise(t *testing.T, size int, loseDisk func(*script, record.Voter)
 		if status, ok := m.(*paxos.Status); ok && status.From == 0 {
 			status.Chosen, status.Vote, status.Leading = paxos.Prefix{}, paxos.Prefix{}, false
 			status.Applied, status.Dropped, status.LastBlock = 1, 1, 1
-			if status.Promise != nil {
-				status.Promise.Trail = s.cores[0].cuts[0].Lease.Trail
+			mark := record.Mark{Slot: 1, Trail: s.cores[0].cuts[0].Lease.Trail}
+			if passed {
+				status.Applied, status.Dropped, status.LastBlock, status.Passed, status.Holes = 0, 0, 0, 1, nil
+			}
+			if status.Promise != nil && passed {
+				status.Promise.Gap = record.Gap{}.Passing(0, mark)
+			} else if status.Promise != nil {
+				status.Promise.Trail = mark.Trail
 			}
 		}
 		_, slots := m.(paxos.Slots)
