@@ -239,3 +239,22 @@ func TestACoreThatVotesPastAGapAsksForAllOpenBatchesAtOnce(t *testing.T) {
 		t.Errorf("it has asked for %d of %d", len(asked), batches)
 	}
 }
+
+// Core 1 has the only good copy of 7, as a vote of an earlier ballot. Core 2 has the mark that proves it. No election comes.
+func TestVotesBringBackADamagedBlockOfAGapWhileCommitsGoOn(t *testing.T) {
+	s := withGap(t)
+	s.elect(0, 2)
+	level := s.cores[0]
+	block := s.cores[2].said.LastBlock + 1
+	level.holes = record.Holes{{First: block, Next: level.said.LastBlock + 1}}
+	s.talk(0, 2)
+	s.cores[1].policy.parent, s.cores[2].policy.parent = paxos.Only(0), paxos.Only(0)
+	s.loses = func(_ record.Core, m paxos.Message) bool {
+		if status, ok := m.(*paxos.Status); ok && status.From == 0 {
+			status.Dropped = status.Applied
+		}
+		return false
+	}
+	s.talk(s.all()...)
+	s.expect(2, 7, 8)
+}

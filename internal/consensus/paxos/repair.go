@@ -34,6 +34,8 @@ type repair struct {
 	sources Set
 	// next is the want for the next value to apply, and pastGap that for the next to vote for after a gap.
 	next, pastGap slotWant
+	// recalledAt is when it last asked for votes: see recall.go.
+	recalledAt time.Duration
 	// answeredAt is when each core last sent a batch that it was asked for.
 	answeredAt [record.MaxCores]time.Duration
 }
@@ -68,9 +70,10 @@ func (n *Node) pullMissing() {
 	r.wantBytes = newBytes
 	if n.me.Gapped() && (n.me.Opinion.Ahead || !n.Transferring()) {
 		n.pullSlots(&r.pastGap, n.me.Passed+1, n.votedTo())
-		n.missSlotBatches(n.votedTo() + 1)
+		n.missSlotBatches(n.votedTo()+1, 0)
 	}
 	r.wantBytes = usualBytes
+	n.recallVotes()
 	switch {
 	case !n.Transferring():
 		n.missAfter(n.me.Applied)
@@ -106,7 +109,7 @@ func (n *Node) missAfter(last uint64) {
 		held = last
 	}
 	n.pullSlots(&n.repair.next, last+1, held)
-	n.missSlotBatches(held + 1)
+	n.missSlotBatches(held+1, 0)
 	n.missPromiseBatches(last)
 }
 
@@ -181,13 +184,14 @@ func (n *Node) knowers(at uint64) Set {
 	})
 }
 
-func (n *Node) missSlotBatches(from uint64) {
+// missSlotBatches asks the knowers, and some cores that may have the batches too.
+func (n *Node) missSlotBatches(from uint64, others Set) {
 	for at := from; at <= min(n.log.top, from+maxFetchSlots) && !n.wantsFull(); at++ {
 		s := n.log.slots[at]
 		if !n.votable(s) || n.pool.holdsAll(s.proposal.Value) {
 			continue
 		}
-		holders := n.knowers(at)
+		holders := n.knowers(at) | others
 		for _, id := range s.proposal.Value.Batches {
 			n.miss(id, holders)
 		}
