@@ -77,6 +77,8 @@ type Report struct {
 	HalfMeta bool
 	// BadCheckpoint names one of which either copy is.
 	BadCheckpoint error
+	// BadParked says why a slot that the core has parked cannot be read. Only Verify looks.
+	BadParked error
 	// DamagedBlocks counts the blocks that cannot be read, and Damaged has the first few.
 	DamagedBlocks uint64
 	Damaged       []*DamageError
@@ -91,6 +93,8 @@ func (r Report) Err() error {
 		return fmt.Errorf("the end of the log is %w: %w", ErrDamaged, r.Lost)
 	case r.DamagedBlocks > 0:
 		return fmt.Errorf("%d blocks cannot be read; the first: %w", r.DamagedBlocks, r.Damaged[0])
+	case r.BadParked != nil:
+		return r.BadParked
 	case r.BadSnapshot != nil:
 		return r.BadSnapshot
 	case r.Expired != nil:
@@ -146,7 +150,7 @@ func (l *Log) verify() (Report, error) {
 		}
 	}
 	l.describeHoles(&r)
-	r.Doubt = errors.Join(l.doubtEnd(l.ending.noted), l.doubtGap())
+	r.Doubt, r.BadParked = errors.Join(l.doubtEnd(l.ending.noted), l.doubtGap()), l.verifyParked()
 	for _, c := range l.checkpoints {
 		if damaged, _ := l.halvesDiffer(c.name()); damaged {
 			r.BadCheckpoint = fmt.Errorf("the file %s is %w, which costs no command by itself", c.name(), ErrDamaged)

@@ -172,6 +172,23 @@ func (l *Log) readParked(p parkedFile) (_ record.Parked, err error) {
 	return decodeParked(data)
 }
 
+// verifyParked reads all slots that a log which was loaded has parked, from the disk itself.
+func (l *Log) verifyParked() error {
+	for _, file := range l.parked {
+		l.evict(file.name())
+	}
+	for _, s := range l.w.gap.Stretches {
+		for slot := max(s.From.Slot, l.last.LastSlot); slot < s.To.Slot; {
+			parked, err := l.ReadParked(l.w.gap.Branch, slot+1)
+			if err != nil {
+				return err
+			}
+			slot = max(slot+1, parked.Last())
+		}
+	}
+	return nil
+}
+
 // ErrGap is the doubt about a folder whose core had voted past a gap.
 var ErrGap = errors.New("its core was catching up, and had voted for later commands than this log reaches; " +
 	"a restore needs its data folder together with that of a core which has the commands in between")

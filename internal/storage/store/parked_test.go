@@ -112,3 +112,22 @@ func TestAForsakenGapTakesItsAcceptsAndLeavesItsFiles(t *testing.T) {
 		t.Errorf("got %+v, and %d files", state, p.files())
 	}
 }
+
+func TestVerifyReadsWhatIsParked(t *testing.T) {
+	const file = "/data/7-11-11.parked"
+	for name, harm := range map[string]func(*faultfs.Memory) error{
+		"sound":   func(*faultfs.Memory) error { return nil },
+		"flipped": func(fs *faultfs.Memory) error { fs.Spoil(file, 20); return nil },
+		"missing": func(fs *faultfs.Memory) error { return fs.Remove(file) },
+	} {
+		p := newParkingLot(t, 1)
+		p.append(p.park)
+		if err := errors.Join(p.log.Close(), harm(p.fs)); err != nil {
+			t.Fatal(err)
+		}
+		report, err := store.Verify(p.fs, "/data")
+		if err != nil || errors.Is(report.Err(), store.ErrDamaged) != (name != "sound") {
+			t.Errorf("with the file %s: %v, and the report says %v", name, err, report.Err())
+		}
+	}
+}
