@@ -35,6 +35,8 @@ type disk struct {
 	syncingTo, syncedTo uint64
 	// checkpoints are held until a quorum has their blocks.
 	checkpoints []record.Checkpoint
+	// releasedTo is the block of the last that this run has handed out.
+	releasedTo uint64
 	// roomBytes is what catching up may store until the next SetFree.
 	roomBytes int64
 	// lacks is nil, or as given to AwaitSnapshots.

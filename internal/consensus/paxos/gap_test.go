@@ -258,3 +258,24 @@ func TestVotesBringBackADamagedBlockOfAGapWhileCommitsGoOn(t *testing.T) {
 	s.talk(s.all()...)
 	s.expect(2, 7, 8)
 }
+
+func TestATrimPastADamagedBlockGivesLateCoresACheckpoint(t *testing.T) {
+	s := withGap(t)
+	level := s.cores[0]
+	decide := func(id uint64, change metadata.Change) {
+		var proposer metadata.Proposer
+		if err := proposer.Propose(id, change, nil); err != nil {
+			t.Fatal(err)
+		}
+		level.Submit(s.now, proposer.Take(metadata.Table{}))
+		s.talk(0, 2)
+	}
+	block := level.said.LastBlock
+	level.holes, level.checkpoints = record.Holes{{First: block, Next: block + 1, Indexes: stream.Indexes{First: 1, Next: 1}}}, nil
+	if decide(1001, metadata.Checkpoint{}); level.checkpoints != nil {
+		t.Fatal("the late cores could leap over what they may have parked")
+	}
+	if decide(1003, metadata.Trim{Before: 1}); len(level.checkpoints) != 1 || level.checkpoints[0] < block {
+		t.Errorf("after the trim past block %d it stores the checkpoints %v", block, level.checkpoints)
+	}
+}
