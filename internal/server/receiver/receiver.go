@@ -117,14 +117,14 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	known.learnHistory(n.Credentials()) // The relay may have met a node already.
 	tell()
 	known.loadNames(n.Name(), r.Progress())
-	names := r.Progress().Rolls()
+	names := nameLines(r.Progress())
 	reporter = fleet.StartReporter(n, toCores, known.all(), r.Progress(), func(cores []string) {
 		if known.learn(cores) {
 			tell()
 		}
 	})
 	heads.HTTP, heads.Cores = reporter.Current.HTTP, reporter.Current.Nodes
-	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.IsCore, mostTunnels(limits)).Serve)
+	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.Standing, mostTunnels(limits)).Serve)
 	if config.Mount != nil {
 		config.Mount(n)
 	}
