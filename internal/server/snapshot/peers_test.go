@@ -1,12 +1,16 @@
 package snapshot
 
 import (
+	"context"
 	"errors"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tidewater.example/tidewater/internal/base/task"
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/storage/store"
 )
 
@@ -31,4 +35,37 @@ func TestACoreAnswersWhetherOrNotItCatchesUp(t *testing.T) {
 			}
 		})
 	}
+}
+
+// silentPeers take every request, and never answer.
+type silentPeers struct{}
+
+func (silentPeers) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestAMajorityIsAwaitedOnlyWhileItsCoresAreMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var removed atomic.Bool
+		cores := func() metadata.Cores {
+			list := metadata.Founders("test", "a:1", "b:1", "c:1")
+			if removed.Load() {
+				list.Seats[2] = metadata.Seat{}
+			}
+			return list
+		}
+		k := &Keeper{Config: Config{Host: Host{Cores: cores}, Tasks: task.System, Log: &store.Log{}}, http: &http.Client{Transport: silentPeers{}}}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		ended := make(chan error, 1)
+		go func() { ended <- k.askMajority(ctx, ctx, request{Step: Hold}, 0) }()
+		if time.Sleep(10*patience + patience/2); len(ended) > 0 {
+			t.Fatalf("it gives slow members up: %v", <-ended)
+		}
+		removed.Store(true)
+		if time.Sleep(patience); len(ended) == 0 || <-ended == nil {
+			t.Error("the request does not fail, though a core that it waits for has left")
+		}
+	})
 }

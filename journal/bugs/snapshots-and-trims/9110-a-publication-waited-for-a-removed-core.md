@@ -10,4 +10,4 @@ A core asked its two peers to hold a snapshot. Both were removed within half a s
 
 **Cost.** A publication that takes longer than that fails if a core leaves or moves meanwhile, and must be repeated.
 
-**Test.** That seed fails without the fix. The first 50 seeds of `TestSeeds` run as they did before.
+**Tests.** `TestAMajorityIsAwaitedOnlyWhileItsCoresAreMembers` and that seed fail without the fix. The first 50 seeds of `TestSeeds` run as they did before.
