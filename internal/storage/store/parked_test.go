@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -130,4 +132,16 @@ func TestVerifyReadsWhatIsParked(t *testing.T) {
 			t.Errorf("with the file %s: %v, and the report says %v", name, err, report.Err())
 		}
 	}
+}
+
+func TestDamageToOneParkedSlotCostsNoOther(t *testing.T) {
+	p := newParkingLot(t, 1)
+	batch := record.Batch{ID: record.BatchID{Run: 1, Seq: 13}, Entries: []byte("later commands")}
+	both := p.park.Parked
+	both.Values, both.Batches = append(both.Values, record.Value{Batches: []record.BatchID{batch.ID}}), append(both.Batches, batch)
+	p.append(record.Park{Gap: record.Gap{}.Passing(7, both.After).Parking(both), Parked: both})
+	const name = "7-11-12.parked"
+	p.fs.Spoil("/data/"+name, bytes.Index(p.fs.Snapshot("/data")[name], batch.Entries))
+	_, err := p.log.ReadParked(7, 11)
+	knownbug.Always(t, "One flipped bit costs a late core all the votes in that file", "*the parked slot 11 is damaged: "+name+": *", err)
 }
