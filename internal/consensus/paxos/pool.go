@@ -14,8 +14,8 @@ const (
 	// maxLooseBytes holds all that seven cores can have open, and all that a
 	// promise can name.
 	maxLooseBytes = 128 << 20
-	// looseLifetime ends the stay of a batch that nobody orders. If its core
-	// still wants it ordered, it is fetched again.
+	// looseLifetime ends the stay of a batch that nothing awaits. If its core
+	// comes back and still wants it ordered, it is fetched again.
 	looseLifetime = 5 * stream.DeliveryDeadline
 )
 
@@ -110,7 +110,8 @@ func (n *Node) discard(batches []*pooled) {
 }
 
 // renewAwaited keeps the batches that wait for others: a value needs all of its own at once, and a promise all of its
-// values'. On a thin link the first would else be gone before the last has come.
+// values'. A core's batches are ordered in turn, and come by several connections. On a thin link the first to come
+// would else be gone before the last.
 func (n *Node) renewAwaited() {
 	renew := func(a record.Accept) {
 		for _, id := range a.Value.Batches {
@@ -119,6 +120,17 @@ func (n *Node) renewAwaited() {
 				n.pool.loosen(n.now, b)
 			}
 		}
+	}
+	var inLine []*pooled
+	for e := n.pool.loose.Front(); e != nil; e = e.Next() {
+		b, _ := e.Value.(*pooled)
+		if c, ok := n.originOf(b.ID); ok && b.ID.Seq > n.settled(c) && n.view.Now-n.view.Peers[c].HeardAt < looseLifetime {
+			inLine = append(inLine, b)
+		}
+	}
+	for _, b := range inLine {
+		n.pool.tighten(b)
+		n.pool.loosen(n.now, b)
 	}
 	for _, s := range n.log.between(n.me.Applied+1, n.log.top) {
 		renew(s.proposal)
