@@ -81,3 +81,30 @@ func TestCoresRecoverAlthoughAPromisesBatchesTakeLongToCome(t *testing.T) {
 	s.expectRecovered(1, true)
 	s.expectRecovered(2, true)
 }
+
+func TestBatchesThatWaitLongForAnEarlierOneAreNotSentAgain(t *testing.T) {
+	s := newScript(t, 3)
+	s.elect(1, s.all()...)
+	later := 0
+	s.loses = func(_ record.Core, m paxos.Message) bool {
+		batch, isBatch := m.(paxos.Batch)
+		if isBatch && batch.ID.Seq > 1 {
+			later++
+		}
+		return isBatch && batch.ID.Seq == 1
+	}
+	for number := range uint64(3) {
+		s.submit(0, number+1)
+	}
+	s.talk(s.all()...)
+	first := later
+	for range 30 {
+		s.talk(s.all()...)
+	}
+	if first == 0 || later != first {
+		t.Errorf("%d copies of the later batches came at first, and %d in all", first, later)
+	}
+	s.loses = nil
+	s.talk(s.all()...)
+	s.expect(0, 1, 2, 3)
+}
