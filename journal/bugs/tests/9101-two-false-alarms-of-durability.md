@@ -10,7 +10,7 @@ as only formats up to 4 did, before block 51. Its own trim was refused, since th
 So it kept a hole where every other core had been told to delete. The check excused only holes that a fault had made.
 
 It now also excuses a block if all of these hold: a checkpoint left that very block to be fetched on that very disk, a core has trimmed alone past it, and no running core has it.
-Runs without such trims are judged as before.
+Runs without such trims are judged as before. A review found that my first form still excused a block after it had been fetched, which it no longer does.
 
 **Wrong guess.** The error names a segment that does not exist, so I first looked for a sweep that had removed too much. That name is only what a read reports for a block before the first segment.
 The error of the check now gives the log's bounds and holes.

@@ -40,7 +40,7 @@ type disk struct {
 	failing bool
 	// mayLack says that such a fault, or a peer's checkpoint, may have left a hole.
 	mayLack bool
-	// skipped has the blocks that such a checkpoint has left to be fetched.
+	// skipped has the blocks that such a checkpoint has left to be fetched, until they are.
 	skipped record.Holes
 	// votes is by slot.
 	votes map[uint64][]vote

@@ -110,6 +110,7 @@ func (p *process) scrubSoon() {
 // noteMended ends a disk's time as a bad one.
 func (p *process) noteMended() {
 	p.noteSpoiled()
+	p.noteFetched()
 	if d := p.disk; d.unmended && p.scrubs == 0 && p.standing.recovered && !p.standing.gapped && !p.node.Filling() && p.log.Uncovered() == 0 {
 		d.unmended = false
 		d.trusted()
@@ -123,6 +124,21 @@ func (p *process) noteSpoiled() {
 	}
 	for _, hole := range p.log.Holes() {
 		p.w.check.spoiled = p.w.check.spoiled.With(hole)
+	}
+}
+
+// noteFetched takes the blocks that the log has got from those that a checkpoint has skipped.
+func (p *process) noteFetched() {
+	d := p.disk
+	if len(d.skipped) == 0 {
+		return
+	}
+	had := record.Holes{{First: 0, Next: p.log.Last().Number + 1}}
+	for _, hole := range p.log.Holes() {
+		had = had.Without(hole)
+	}
+	for _, run := range had {
+		d.skipped = d.skipped.Without(run)
 	}
 }
 
