@@ -34,3 +34,14 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 		t.Error("it is fit before its next write could be found to hang")
 	}
 }
+
+func TestALateCoreWithAFullDiskIsSetAside(t *testing.T) {
+	for _, c := range []struct{ late, low bool }{{true, true}, {true, false}, {false, true}} {
+		s := newScene(0, 0, 1)
+		s.view.Peers[6].Opinion.Late, s.view.Peers[6].Disk.Low = c.late, c.low
+		s.run(31*time.Second, func(p paxos.Plan) bool { return p.Benched != 0 })
+		if aside := s.plan.Benched == paxos.Only(6); aside != (c.late && c.low) {
+			t.Errorf("a core with %+v is set aside: %v", c, aside)
+		}
+	}
+}

@@ -25,7 +25,8 @@ func (t *Tuner) longAbsence() time.Duration {
 // has long been the only one away, and it ends as soon as that core can vote or one of the witnesses is absent or impaired.
 func (t *Tuner) setAside(v *paxos.View, w *ways) (aside, covered paxos.Set) {
 	// A core whose disk hangs or is full still talks, but can store no vote, and no answer to a core that has rebooted.
-	hung := v.Counted() & v.Hung()
+	// A late one that is out of room has no write waiting, and so never says that it hangs.
+	hung := v.Counted() & (v.Hung() | v.Behind()&v.Impaired())
 	away := v.Counted()&^w.voters | hung
 	absent := hung | away.Where(func(c record.Core) bool { return c != v.Self && v.Now-v.Peers[c].HeardAt > outage })
 	overdue := (w.voters & v.Witnesses()).Where(func(c record.Core) bool { return t.votes[c].overdue(v, c) })
