@@ -1,6 +1,7 @@
 package paxos_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/consensus/sequencer"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -277,5 +279,33 @@ func TestATrimPastADamagedBlockGivesLateCoresACheckpoint(t *testing.T) {
 	}
 	if decide(1003, metadata.Trim{Before: 1}); len(level.checkpoints) != 1 || level.checkpoints[0] < block {
 		t.Errorf("after the trim past block %d it stores the checkpoints %v", block, level.checkpoints)
+	}
+}
+
+func TestALateCoreThatMissedFinalizeVotesAtOnce(t *testing.T) {
+	s := inFormat(t, stream.Format6)
+	var proposer metadata.Proposer
+	if err := proposer.Propose(1001, metadata.Finalize{Format: stream.Format7}, nil); err != nil {
+		t.Fatal(err)
+	}
+	s.cores[0].Submit(s.now, proposer.Take(metadata.Table{}))
+	s.talk(0, 1)
+	s.open(0, 7)
+	s.talk(0, 1)
+	if blocks := s.cores[0].blocks; blocks[len(blocks)-1].Format != stream.Format7 {
+		t.Fatal("format 7 is not in force")
+	}
+	s.holdBacklog()
+	s.open(0, 8)
+	s.talk(0, 2)
+	var failure error
+	if !slices.Contains(s.cores[0].decided, 8) {
+		failure = errors.New("nothing is decided before its backlog has come")
+	}
+	knownbug.Always(t, "A late core that missed a blackout or `finalize` does not vote until it is level", "nothing is decided before its backlog has come", failure)
+	s.loses = nil
+	s.talk(0, 2)
+	if !slices.Contains(s.cores[0].decided, 8) {
+		t.Error("nor is anything decided after that")
 	}
 }
