@@ -1,6 +1,7 @@
 package paxos_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"tidewater.example/tidewater/internal/consensus/paxos"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/consensus/sequencer"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -237,5 +239,73 @@ func TestACoreThatVotesPastAGapAsksForAllOpenBatchesAtOnce(t *testing.T) {
 	s.talk(1, 2)
 	if len(asked) < batches {
 		t.Errorf("it has asked for %d of %d", len(asked), batches)
+	}
+}
+
+// Core 1 has the only good copy of 7, as a vote of an earlier ballot. Core 2 has the mark that proves it. No election comes.
+func TestVotesBringBackADamagedBlockOfAGapWhileCommitsGoOn(t *testing.T) {
+	s := withGap(t)
+	s.elect(0, 2)
+	level := s.cores[0]
+	block := s.cores[2].said.LastBlock + 1
+	level.holes = record.Holes{{First: block, Next: level.said.LastBlock + 1}}
+	s.talk(0, 2)
+	s.cores[1].policy.parent, s.cores[2].policy.parent = paxos.Only(0), paxos.Only(0)
+	s.loses = func(_ record.Core, m paxos.Message) bool {
+		if status, ok := m.(*paxos.Status); ok && status.From == 0 {
+			status.Dropped = status.Applied
+		}
+		return false
+	}
+	s.talk(s.all()...)
+	s.expect(2, 7, 8)
+}
+
+func TestATrimPastADamagedBlockGivesLateCoresACheckpoint(t *testing.T) {
+	s := withGap(t)
+	level := s.cores[0]
+	decide := func(id uint64, change metadata.Change) {
+		var proposer metadata.Proposer
+		if err := proposer.Propose(id, change, nil); err != nil {
+			t.Fatal(err)
+		}
+		level.Submit(s.now, proposer.Take(metadata.Table{}))
+		s.talk(0, 2)
+	}
+	block := level.said.LastBlock
+	level.holes, level.checkpoints = record.Holes{{First: block, Next: block + 1, Indexes: stream.Indexes{First: 1, Next: 1}}}, nil
+	if decide(1001, metadata.Checkpoint{}); level.checkpoints != nil {
+		t.Fatal("the late cores could leap over what they may have parked")
+	}
+	if decide(1003, metadata.Trim{Before: 1}); len(level.checkpoints) != 1 || level.checkpoints[0] < block {
+		t.Errorf("after the trim past block %d it stores the checkpoints %v", block, level.checkpoints)
+	}
+}
+
+func TestALateCoreThatMissedFinalizeVotesAtOnce(t *testing.T) {
+	s := inFormat(t, stream.Format6)
+	var proposer metadata.Proposer
+	if err := proposer.Propose(1001, metadata.Finalize{Format: stream.Format7}, nil); err != nil {
+		t.Fatal(err)
+	}
+	s.cores[0].Submit(s.now, proposer.Take(metadata.Table{}))
+	s.talk(0, 1)
+	s.open(0, 7)
+	s.talk(0, 1)
+	if blocks := s.cores[0].blocks; blocks[len(blocks)-1].Format != stream.Format7 {
+		t.Fatal("format 7 is not in force")
+	}
+	s.holdBacklog()
+	s.open(0, 8)
+	s.talk(0, 2)
+	var failure error
+	if !slices.Contains(s.cores[0].decided, 8) {
+		failure = errors.New("nothing is decided before its backlog has come")
+	}
+	knownbug.Always(t, "A late core that missed a blackout or `finalize` does not vote until it is level", "nothing is decided before its backlog has come", failure)
+	s.loses = nil
+	s.talk(0, 2)
+	if !slices.Contains(s.cores[0].decided, 8) {
+		t.Error("nor is anything decided after that")
 	}
 }

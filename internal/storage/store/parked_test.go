@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -111,4 +113,35 @@ func TestAForsakenGapTakesItsAcceptsAndLeavesItsFiles(t *testing.T) {
 	if state := p.reopen(); state.Gap.End().Slot != 0 || len(state.Accepts) != 0 || p.files() != 1 {
 		t.Errorf("got %+v, and %d files", state, p.files())
 	}
+}
+
+func TestVerifyReadsWhatIsParked(t *testing.T) {
+	const file = "/data/7-11-11.parked"
+	for name, harm := range map[string]func(*faultfs.Memory) error{
+		"sound":   func(*faultfs.Memory) error { return nil },
+		"flipped": func(fs *faultfs.Memory) error { fs.Spoil(file, 20); return nil },
+		"missing": func(fs *faultfs.Memory) error { return fs.Remove(file) },
+	} {
+		p := newParkingLot(t, 1)
+		p.append(p.park)
+		if err := errors.Join(p.log.Close(), harm(p.fs)); err != nil {
+			t.Fatal(err)
+		}
+		report, err := store.Verify(p.fs, "/data")
+		if err != nil || errors.Is(report.Err(), store.ErrDamaged) != (name != "sound") {
+			t.Errorf("with the file %s: %v, and the report says %v", name, err, report.Err())
+		}
+	}
+}
+
+func TestDamageToOneParkedSlotCostsNoOther(t *testing.T) {
+	p := newParkingLot(t, 1)
+	batch := record.Batch{ID: record.BatchID{Run: 1, Seq: 13}, Entries: []byte("later commands")}
+	both := p.park.Parked
+	both.Values, both.Batches = append(both.Values, record.Value{Batches: []record.BatchID{batch.ID}}), append(both.Batches, batch)
+	p.append(record.Park{Gap: record.Gap{}.Passing(7, both.After).Parking(both), Parked: both})
+	const name = "7-11-12.parked"
+	p.fs.Spoil("/data/"+name, bytes.Index(p.fs.Snapshot("/data")[name], batch.Entries))
+	_, err := p.log.ReadParked(7, 11)
+	knownbug.Always(t, "One flipped bit costs a late core all the votes in that file", "*the parked slot 11 is damaged: "+name+": *", err)
 }
