@@ -7,6 +7,8 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 - [bugs](bugs), by area: what broke, and how it was mended. Labels such as K100 or W20 are rows of bug lists of their day.
 - [measurements](measurements): runs, profiles and independent checks. [The baseline](01-baseline.md) is the first.
 
+Entries 7000 to 8600 describe code that did not land, and say so.
+
 | decision | entries | state |
 |---|---|---|
 | **Agreement** | | |
