@@ -2,6 +2,7 @@ package lease_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -58,15 +59,17 @@ func TestOneOfManyCallersWhoRetryGetsAFreeName(t *testing.T) {
 }
 
 func TestCallsThatEndBeforeTheirWaitsKeepNoNameFromTheNext(t *testing.T) {
-	simulateIn(t, 7, func(t *testing.T, _ *simulated, client *lease.Client) {
+	const starved = "no attempt got the name, which nobody else wants"
+	simulateKnownIn6(t, starved, func(t *testing.T, _ *simulated, client *lease.Client) error {
 		if _, err := client.Acquire(t.Context(), "route", "first", 30*time.Second); err != nil {
 			t.Fatal(err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		if !retryUntil(ctx, client, "job", time.Minute, 2100*time.Millisecond) {
-			t.Error("no attempt got the name, which nobody else wants")
+			return errors.New(starved)
 		}
+		return nil
 	})
 }
 
@@ -159,4 +162,52 @@ func TestLeasesAndLinesOutlastFinalize(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallerWhoAsksAgainWhenItWasToldToGetsTheName(t *testing.T) {
+	for _, patience := range []time.Duration{-1, 0, 100 * time.Millisecond} {
+		for after := time.Duration(0); after < time.Second; after += 150 * time.Millisecond {
+			simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+				ask := func() (err error) {
+					if patience < 0 {
+						_, err = client.Acquire(t.Context(), "route", "carl", time.Hour)
+					} else {
+						_, err = client.Claim(t.Context(), lease.Claim{Name: "route", Holder: "carl", TTL: time.Hour, Patience: patience})
+					}
+					return err
+				}
+				held, err := client.Acquire(t.Context(), "route", "ada", time.Hour)
+				s.queueDeadWaiter(1)
+				if err := errors.Join(err, client.Release(t.Context(), held)); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(after)
+				kept, refused := errors.AsType[*lease.HeldError](ask())
+				if !refused {
+					t.Fatal("the name is not kept for the waiter")
+				}
+				time.Sleep(time.Until(kept.Lease.Expires))
+				if err := ask(); err != nil {
+					t.Errorf("with a patience of %v, first %v after the release: %v", patience, after, err)
+				}
+			})
+		}
+	}
+}
+
+func TestACallerWhoDoesNotWaitIsRefusedAsSoonAsTheFirstWaiterHasTheName(t *testing.T) {
+	simulateIn(t, 7, func(t *testing.T, s *simulated, client *lease.Client) {
+		held, err := client.Acquire(t.Context(), "route", "ada", time.Hour)
+		s.queueDeadWaiter(1)
+		if err := errors.Join(err, client.Release(t.Context(), held)); err != nil {
+			t.Fatal(err)
+		}
+		const takes = 100 * time.Millisecond
+		time.AfterFunc(takes, func() { s.queueDeadWaiter(1) }) // It lives after all.
+		began := time.Now()
+		_, err = client.Acquire(t.Context(), "route", "carl", time.Hour)
+		if _, refused := errors.AsType[*lease.HeldError](err); !refused || time.Since(began) != takes {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
 }

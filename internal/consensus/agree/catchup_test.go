@@ -287,3 +287,41 @@ func TestTheCursorOfACoreThatVotesPastAGapGivesWay(t *testing.T) {
 		t.Errorf("the window is %d on an empty link, and %d behind gossip's queue", wide, narrow)
 	}
 }
+
+func TestALateCorePassesItsGapBesideHungDisks(t *testing.T) {
+	for hung, want := range map[paxos.Set]bool{0b001: false, 0b011: true} {
+		s := behind(5, west)
+		for c := range hung.All() {
+			s.view.Peers[c].Hung = true
+		}
+		if s.run(ms, nil); s.plan.Pass != want {
+			t.Errorf("with the disks %03b hung, it passes: %v", hung, s.plan.Pass)
+		}
+	}
+}
+
+func TestALateCorePassesNoGapWhileAnothersVoteCarriesTheCommits(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail   func(*scene)
+		within time.Duration
+	}{
+		"dies":         {func(s *scene) { s.silent, s.view.Peers[3].Opinion.Gone = 0b100011, 0b100011 }, 250 * ms},
+		"stops voting": {func(s *scene) { s.view.Peers[3].Proposed++ }, 510 * ms},
+	} {
+		s := behind(6, west)
+		leader, faster := &s.view.Peers[3], &s.view.Peers[5]
+		s.silent, leader.Opinion.Gone, faster.Opinion.Ahead = 0b011, 0b011, true
+		passes := func(p paxos.Plan) bool { return p.Pass }
+		for range 100 {
+			leader.Applied++
+			leader.Proposed, faster.Passed, faster.Vote = leader.Applied, leader.Applied, paxos.Prefix{Ballot: leader.Ballot, To: leader.Applied}
+			if s.run(20*ms, passes); s.plan.Pass {
+				t.Fatal("it passes a gap that no commit waits for")
+			}
+		}
+		c.fail(s)
+		if s.run(c.within, passes); !s.plan.Pass {
+			t.Errorf("it does not pass when the other %s", name)
+		}
+	}
+}
