@@ -29,7 +29,7 @@ type restoreCommand struct {
 	OfCluster  string     `help:"The id of another cluster, whose log it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`
 	lossFlag
 	Authority string `help:"The folder of the cluster's authority, if this machine has it, for the revocations by which an archive is checked. Default: the one that --credentials lies in, if any." type:"path" placeholder:"DIR" env:"TIDEWATER_AUTHORITY"`
-	// Epoch is accepted and ignored, so that scripts written for the first release still run.
+	// Epoch numbered the new epoch in the first release, whose scripts still run. It chooses nothing.
 	Epoch uint64 `hidden:""`
 }
 
@@ -123,6 +123,9 @@ func (c *restoreCommand) openArchive(
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := c.checkEpochFlag(ctx, a, history); err != nil {
+		return nil, nil, err
+	}
 	revoked, err := a.Revocations(ctx)
 	if _, damaged := errors.AsType[*archive.DamageError](err); damaged {
 		fmt.Fprintf(os.Stderr, "tidewater: %v; the authority's signature will bring the revocations\n", err)
@@ -136,6 +139,21 @@ func (c *restoreCommand) openArchive(
 	}
 	source, err := restore.OpenArchive(ctx, objects, history)
 	return source, revoked, err
+}
+
+// checkEpochFlag refuses an --epoch that is meant as in export: one that names another history than is to be restored.
+func (c *restoreCommand) checkEpochFlag(ctx context.Context, a *archive.Archive, chosen *archive.History) error {
+	if c.Epoch == 0 || c.OfEpoch != 0 {
+		return nil
+	}
+	named, err := a.History(ctx, c.Epoch)
+	if errors.Is(err, archive.ErrNoEpoch) {
+		return nil
+	}
+	if err == nil && (named.Bootstrap.ID() != chosen.Bootstrap.ID() || named.End != chosen.End) {
+		err = fmt.Errorf("restore takes no history by --epoch; give --of-epoch %d for that one, or neither flag for the newest", c.Epoch)
+	}
+	return err
 }
 
 // trust asks about an end that only a revoked core has signed, since that may be the last copy of true commands.

@@ -14,6 +14,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// ErrNoEpoch says that an archive has no history with some number.
+var ErrNoEpoch = errors.New("has no epoch")
+
 // History is one line of blocks through an archive, as far as it went when it was opened. It reaches back through
 // blackouts and restores wherever the archive shows that the earlier blocks lead to the later.
 type History struct {
@@ -72,7 +75,7 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 			}
 		}
 	}
-	return nil, fmt.Errorf("%s has no epoch %d; 'tidewater verify --archive' lists those that it has", a.store, number)
+	return nil, fmt.Errorf("%s %w %d; 'tidewater verify --archive' lists those that it has", a.store, ErrNoEpoch, number)
 }
 
 // checkUnsigned does not let an epoch that no core has signed take the place of signed ones.
