@@ -29,3 +29,8 @@ A store that is put back under a follower cannot be told from a clone, so it wai
 
 The marked test runs the old program and then the new, with one machine, one name and one store. A writer that is upgraded in place sends the same bytes, and must pass, or nobody could finalize.
 The old program stops at the first head in format 7, before it stores or confirms anything.
+
+## A leftover from before v0.4.0
+
+The argument of [2260](../bugs/restores/2260-no-reader-gets-a-leftover.md) holds, and that entry has a real attempt. A core that missed an operator's trim has the same disk as one with a
+longer retention, and no log of that time records a trim. To serve its commands breaks the promise that trimmed commands stay away.

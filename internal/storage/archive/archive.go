@@ -20,6 +20,8 @@ var ErrNoArchive = errors.New("holds no archive")
 type Archive struct {
 	store  Store
 	epochs []epochFolder // The last is the one that counts.
+	// isCutShort says that it has neither an id nor a mark of its place. A copy that goes by names takes those after all epochs.
+	isCutShort bool
 }
 
 // Open lists the epochs in a store.
@@ -45,7 +47,7 @@ func Open(ctx context.Context, store Store) (*Archive, error) {
 		return nil, fmt.Errorf("%s %w", store, ErrNoArchive)
 	}
 	slices.SortFunc(epochs, epochFolder.compare)
-	return &Archive{store, epochs}, nil
+	return &Archive{store, epochs, !slices.Contains(names, idName) && !slices.Contains(names, placesFolder)}, nil
 }
 
 // holdsEpoch reports whether a folder has a manifest or a run. A writer begins an epoch, and removes one, with

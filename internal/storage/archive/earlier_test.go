@@ -3,12 +3,15 @@ package archive_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -33,6 +36,18 @@ func TestVerifyNoticesThatACopyLacksAllOfAnEpoch(t *testing.T) {
 	}
 	b.finishCopy(whole)
 	b.hasAllFrom(1)
+}
+
+func TestACopyThatEndsWithItsFirstEpochGivesThatOnlyByItsNumber(t *testing.T) {
+	b := newRestoredBed(t, stream.Format7)
+	first := b.verify().Epochs[0].Lines[0].Epoch
+	objects, isOfFirst := b.store.Objects(), regexp.MustCompile(firstEpoch).MatchString
+	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return !isOfFirst(name) })
+	b.store.SetObjects(objects)
+	if _, err := openHistory(t.Context(), b.store, 0); !archive.IsLoss(err) || !strings.Contains(err.Error(), fmt.Sprint("the epoch ", first)) {
+		t.Errorf("a reader of the newest history gets %v", err)
+	}
+	must(openHistory(t.Context(), b.store, first))(t)
 }
 
 func TestVerifyNoticesBeforeFinalizeThatACopyLacksAllOfAnEpoch(t *testing.T) {

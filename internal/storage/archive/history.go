@@ -65,6 +65,11 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 		if err != nil {
 			return nil, err
 		}
+		if number == 0 && a.isCutShort && len(e.Authority) > 0 { // A backup has one epoch, and a note of its end.
+			return nil, &DamageError{idName, fmt.Errorf("it is missing, so this may be an unfinished copy, whose last commands a "+
+				"later epoch has undone. Finish the copy. If nothing else is left, ask for the epoch %d",
+				max(e.Epoch, e.forks[len(e.forks)-1].number))}
+		}
 		for _, branch := range slices.Backward(e.forks) {
 			if number == 0 || number == max(e.Epoch, branch.number) {
 				tip, err := e.sequelOf(ctx, branch)
