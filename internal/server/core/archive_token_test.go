@@ -372,3 +372,29 @@ func TestAnArchiveKeepsItsPlaceWhenRestoresTakeItsTokenBack(t *testing.T) {
 		c.archiveOnce(objects)
 	})
 }
+
+func TestACloneThatWasMarkedBeforeFinalizePassesOnceItHasReplacedItsOriginal(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c, objects := newCoreIn(t, stream.Format6), new(archivetest.Store)
+		stop := c.follow(c.archiver(objects))
+		time.Sleep(5 * time.Second)
+		cloned := objects.Objects()
+		time.Sleep(20 * time.Second)
+		original := clone{copyOf(objects), objects, ""}
+		objects.SetObjects(cloned)
+		time.Sleep(15 * time.Second)
+		stop()
+		cores := c.remoteAs(identity.Operator)
+		if cores.CheckReach(c.ctx, objects) == nil {
+			t.Fatal("the clone is not marked")
+		}
+		c.must(c.cores[0].Decide(c.ctx, metadata.Finalize{Format: stream.Format7}))
+		for _, chosen := range []archive.Store{original, objects} {
+			writer := c.archiver(chosen)
+			writer.Registry = &remote.Registry{Cluster: cores, Location: "s3://history", Name: "main", Replace: true}
+			_, err := writer.Once(c.ctx)
+			c.must(err)
+		}
+		c.must(cores.CheckReach(c.ctx, objects))
+	})
+}

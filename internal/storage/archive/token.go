@@ -127,7 +127,7 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 	if err := s.checkID(ctx); err != nil {
 		return err
 	}
-	if standing.Token == "" {
+	if standing.Token == "" || standing.Replace {
 		if err := s.checkOwnToken(ctx, standing); err != nil {
 			return err
 		}

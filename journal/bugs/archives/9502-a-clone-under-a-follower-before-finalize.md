@@ -18,6 +18,9 @@ The writer's tokens have the lowest epoch, so they never pass for one of the log
 Three faults of the first version showed only in repeated runs. A follower marked the store again after `--replace`, so the mark names the token that it missed, and `--replace`
 stores that. A clone that came between the check and the new token got that token. And a writer that takes its claim back wipes the reported time, so it marks the store first.
 
+A review then saw that `--replace` cleared the mark only while the log named no token, so `verify --cores` could fail for good. It now always does
+(`TestACloneThatWasMarkedBeforeFinalizePassesOnceItHasReplacedItsOriginal`).
+
 **Left.** A clone that is mounted between the listing and a run's `put`, under a writer that dies before its next listing. No writer has then seen anything.
 
 **Tests.** `TestACloneThatIsMountedUnderAFollowerReleasesNoCommandsBeforeFinalize`, `TestACloneReleasesNoCommandsAfterTheFollowerThatItWasMountedUnderHasEnded`.
