@@ -14,6 +14,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// ErrNoEpoch says that an archive has no history with some number.
+var ErrNoEpoch = errors.New("has no epoch")
+
 // History is one line of blocks through an archive, as far as it went when it was opened. It reaches back through
 // blackouts and restores wherever the archive shows that the earlier blocks lead to the later.
 type History struct {
@@ -62,6 +65,11 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 		if err != nil {
 			return nil, err
 		}
+		if number == 0 && a.isCutShort && len(e.Authority) > 0 { // A backup has one epoch, and a note of its end.
+			return nil, &DamageError{idName, fmt.Errorf("it is missing, so this may be an unfinished copy, whose last commands a "+
+				"later epoch has undone. Finish the copy. If nothing else is left, ask for the epoch %d",
+				max(e.Epoch, e.forks[len(e.forks)-1].number))}
+		}
 		for _, branch := range slices.Backward(e.forks) {
 			if number == 0 || number == max(e.Epoch, branch.number) {
 				tip, err := e.sequelOf(ctx, branch)
@@ -72,7 +80,7 @@ func (a *Archive) History(ctx context.Context, number uint64) (*History, error) 
 			}
 		}
 	}
-	return nil, fmt.Errorf("%s has no epoch %d; 'tidewater verify --archive' lists those that it has", a.store, number)
+	return nil, fmt.Errorf("%s %w %d; 'tidewater verify --archive' lists those that it has", a.store, ErrNoEpoch, number)
 }
 
 // checkUnsigned does not let an epoch that no core has signed take the place of signed ones.
