@@ -8,7 +8,7 @@
 
 - The line keeps its present, absent and answered waiters in rows of their own, so that nothing walks it.
 - Callers who wait for the same event share one watch. Only the first in line, and the first to have answered a roll call, have times of their own. The watches are in a heap by when they are due.
-- Ids without a date are in a set. The sorted lists are cut into runs, since ids from one fast clock made each insertion move 2 MB.
+- Ids without a date are in a set. The sorted lists are cut into runs, since ids from one fast clock made each insertion move up to 2 MB.
 - The service lets 1,024 calls to `Acquire` await their first verdict, and the others wait outside. I added that after the run at ten times the size.
 
 **Numbers,** in µs for one round, the range of three runs on one processor of a busy machine. About 15 µs of each request is its JSON.
@@ -22,11 +22,13 @@
 | `BenchmarkAnAttemptAfterMany`: version 4, after 100 | 43 to 51 | 36 to 37 |
 | version 4, after 262,144 | 554 to 940 | 35 to 37 |
 | version 7, after 262,144 | 32 to 35 | 30 to 31 |
+| the same beside a fast clock (one run, and two) | 307 | 35 to 36 |
+| version 4, after 2,621,440 (one run) | not run | 24 |
 
 On real processes, all on three processors, the bystander's slowest renewal took 0.1 s beside 2,500 standbys, and 0.2 s beside the random UUIDs.
 
 **Ten times the size.** With 25,000 standbys the three processors were full, and the slowest renewal took 6.8 and 5.9 s. A profile gave `Claim` a tenth of the receiver's time, and HTTP most of the rest.
-But 8,000 requests were awaiting their verdicts, and each renewal queued behind them. The bound on arrivals brought that to 2.6 s.
+But 8,000 requests were awaiting their verdicts, and each renewal queued behind them. The bound on arrivals brought that to 2.6 and 3.0 s, which is still more than the promised delivery.
 
 **Cost.** A set of up to 262,144 digests, and four pointers for each waiter. A service takes at most 1,024 new calls for each time that a verdict takes.
 Format 6's rules walk the line as they always did.
