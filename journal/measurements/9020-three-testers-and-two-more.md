@@ -27,3 +27,14 @@ Nobody but their authors has run: the fixes of gaps under load, the votes for a 
 | --- | --- |
 | a33cf34b | Seed 324 of the tiny bounds failed, for an older bug (entry 9110). Stopped there |
 | 36372e9f | A test hung in virtual time (entry 9017). The machine was then put to other use, at a load of 200, and `TestRequestsAtAndOverTheLimits` and `TestAFrozenDepotKeepsItsWorkersAndLeases` missed deadlines under the race detector. The second then passed 12 of 12. The load is the likely cause, and was not proved to be |
+
+## Speed
+
+storm.yaml ran in turn, three times each, on a machine of 32 processors with the logs in memory. Its host withheld so much time that the runs show neither a gain nor a cost.
+
+| commit | p99, ms | longest commit gap, ms | stolen | processor seconds |
+| --- | --- | --- | --- | --- |
+| daa1a262 | 44,040, 8,061, 7,045 | 977, 271, 550 | 43%, 18%, 20% | 1,932, 1,801, 1,789 |
+| 4995df7b | 1,597, 2,474, 4,080 | 135, 152, 134 | 8%, 15%, 22% | 1,972, 1,892, 1,882 |
+
+The first run of daa1a262 had late deliveries. The others broke no promise, since their waits came before the commit.
