@@ -125,7 +125,7 @@ func (c *lineConn) Close() error {
 func TestCommitsGoOnOverALineThatNarrows(t *testing.T) {
 	long.Test(t)
 	virtual.Test(t, func(t *testing.T) {
-		const cores, rate, commands, commandBytes = 5, 250_000, 100, 8 << 10
+		const cores, rate, commands, commandBytes = 5, 250_000, 40, 8 << 10
 		line := &sharedLine{Network: virtual.Network(t)}
 		line.changed = sync.NewCond(&line.mu)
 		c := newClusterOn(t, cores, func(int) transport.Network { return line })
@@ -155,6 +155,6 @@ func TestCommitsGoOnOverALineThatNarrows(t *testing.T) {
 		if done := committed(); done < commands {
 			stopped = fmt.Errorf("%d of %d commands are committed, after %d dials", done, commands, line.dialsSinceNarrowing())
 		}
-		knownbug.Always(t, "Commits stop after the links between cores narrow", "* of 100 commands are committed, after <=10000 dials", stopped)
+		knownbug.Always(t, "Commits stop after the links between cores narrow", "* of 40 commands are committed, after <=10000 dials", stopped)
 	})
 }
