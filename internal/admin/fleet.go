@@ -129,6 +129,29 @@ func (r *Report) addFleet(answers []answer) {
 	}
 }
 
+// diagnoseRemovedCores names their workers, which no node's own status shows.
+func (r *Report) diagnoseRemovedCores(answers []answer) {
+	cores := map[string]bool{}
+	for _, n := range r.Nodes {
+		cores[identity.FoldName(n.Name)] = true
+		for _, core := range n.Detail.GetAgreement().GetCores() {
+			cores[identity.FoldName(core.GetName())] = true
+		}
+	}
+	var left []string
+	for _, a := range answers {
+		for _, worker := range a.view.GetCoreSubscriptions() {
+			if core, _, _ := strings.Cut(worker, "/"); !cores[core] {
+				left = append(left, Plain(worker))
+			}
+		}
+	}
+	if slices.Sort(left); len(left) > 0 {
+		r.problem("%s: its core has been removed, and await and a retention wait for it. Give it another first address, and run tidewater retire.",
+			someOf(slices.Compact(left)))
+	}
+}
+
 // markExpired tells the receivers that lack only a certificate from those that may have gone. One is known
 // by its calls to a core, or else by its last report.
 func (r *Report) markExpired(views []*v1.FleetResponse) {

@@ -70,7 +70,7 @@ func (n Node) needOf(subscription string) need {
 		d.why = fmt.Sprintf("its %s is %s", n.Role, n.State)
 	}
 	if subscription == fleet.AnyWorker {
-		d.why = "a restore may have lost its workers: start them, and run tidewater expect with the node's name"
+		d.why = "a restore may have lost its workers: start them, and run tidewater expect with the depot's name, or any core's"
 	}
 	if n.State == health.Duplicate { // The status is that of one process.
 		d.next = 0

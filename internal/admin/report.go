@@ -128,6 +128,7 @@ func newReport(credentials *identity.Credentials, answers []answer, now time.Tim
 	slices.SortStableFunc(r.Nodes, worstFirst)
 	r.diagnoseQuorum()
 	r.diagnoseNodes()
+	r.diagnoseRemovedCores(answers)
 	r.diagnoseRoom()
 	r.addRetention()
 	r.addArchives()

@@ -70,3 +70,13 @@ func TestNothingGoesForASubscriptionWhosePlaceIsNotKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesTheWorkersOfARemovedCore(t *testing.T) {
+	core := &v1.NodeStatus{Name: "c1", Agreement: &v1.Agreement{Cores: []*v1.CorePeer{{Name: "c1"}, {Name: "C2"}}}}
+	r := Report{Nodes: []Node{{Name: "c1", Role: identity.Core, Detail: Detail{core}}}}
+	view := &v1.FleetResponse{CoreSubscriptions: []string{"c1/maps", "c2/maps", "c3/maps"}}
+	r.diagnoseRemovedCores([]answer{{view: view}, {}, {view: view}})
+	if len(r.Problems) != 1 || !strings.HasPrefix(r.Problems[0], "c3/maps: ") {
+		t.Errorf("the problems are %q", r.Problems)
+	}
+}

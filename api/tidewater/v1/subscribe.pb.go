@@ -675,6 +675,8 @@ type Subscriber struct {
 	Home uint64 `protobuf:"fixed64,8,opt,name=home,proto3" json:"home,omitempty"`
 	// For a guest: the name of its own node, as in ReportResponse. The worker is then not retired there while it reads here.
 	OwnNode string `protobuf:"bytes,9,opt,name=own_node,json=ownNode,proto3" json:"own_node,omitempty"`
+	// Set in a stray's Report where it has read a snapshot's chunks by their numbers, which it does without its name.
+	Loading bool `protobuf:"varint,10,opt,name=loading,proto3" json:"loading,omitempty"`
 	// For a worker without an id that asks for all keys, and applies only some: the prefixes of those.
 	Applies []string `protobuf:"bytes,4,rep,name=applies,proto3" json:"applies,omitempty"`
 	// For a caller of signed_blocks: the latest format that it reads. An operator is told of it before finalizing a later one.
@@ -767,6 +769,13 @@ func (x *Subscriber) GetOwnNode() string {
 		return x.OwnNode
 	}
 	return ""
+}
+
+func (x *Subscriber) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
 }
 
 func (x *Subscriber) GetApplies() []string {
@@ -1647,7 +1656,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\rLocateRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"\x83\x02\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\x9d\x02\n" +
 	"\n" +
 	"Subscriber\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1658,6 +1667,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\x05stray\x18\x05 \x01(\bR\x05stray\x12\x12\n" +
 	"\x04home\x18\b \x01(\x06R\x04home\x12\x19\n" +
 	"\bown_node\x18\t \x01(\tR\aownNode\x12\x18\n" +
+	"\aloading\x18\n" +
+	" \x01(\bR\aloading\x12\x18\n" +
 	"\aapplies\x18\x04 \x03(\tR\aapplies\x12!\n" +
 	"\freads_format\x18\x0f \x01(\rR\vreadsFormat\"\xa6\x01\n" +
 	"\rReportRequest\x128\n" +

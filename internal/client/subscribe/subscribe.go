@@ -217,6 +217,9 @@ func (s *Subscription) nextRun(ctx context.Context) (Run, error) {
 		s.tracker.Waiting()
 		run, err := s.nextOrChunk(ctx)
 		s.tracker.Handed(run.Signed)
+		if run.Chunk != nil {
+			s.trackChunk()
+		}
 		if isA[unconfirmed](err) {
 			continue
 		}

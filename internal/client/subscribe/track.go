@@ -97,6 +97,19 @@ func (s *Subscription) Next(ctx context.Context) (Run, error) {
 // Applied says that the application is done with all before an index.
 func (s *Subscription) Applied(nextIndex uint64) { s.tracker.Applied(s.progressAt(nextIndex)) }
 
+// trackChunk has the node that serves a snapshot count the subscription, as one that serves commands does.
+func (s *Subscription) trackChunk() {
+	switch t := s.tracker.(type) {
+	case *progress.Reader:
+		t.HandedChunk()
+	case *reporter:
+		if chunks, isRemote := s.loader.cursor.(*remoteCursor); isRemote && t.who.Name != "" && !t.declared.Load() {
+			t.loadedAt.Store(int64(chunks.node))
+			t.followUpTo(chunks.node)
+		}
+	}
+}
+
 // progressAt returns the position of an index in the last run, all of whose commands have one epoch.
 func (s *Subscription) progressAt(index uint64) progress.Position {
 	return progress.Position{Index: index, Epoch: s.at.Epoch}
@@ -124,6 +137,8 @@ type reporter struct {
 	ownNode atomic.Pointer[string]
 	// strayAt has the places of the nodes that take it for a stray, and miss it until they are told otherwise.
 	strayAt sync.Map
+	// loadedAt is the place of the last node that gave it a snapshot's chunk before it was declared, or 0.
+	loadedAt atomic.Int64
 	// moved is raised when next has.
 	moved   wake.Signal
 	current atomic.Int64 // in remote.nodes()
@@ -161,7 +176,7 @@ func (s *Subscription) ReportAs(who progress.Subscriber, applies stream.Prefixes
 			return
 		}
 		for wake.After(ctx, progress.ReportEvery) == nil {
-			if int64(place) == r.current.Load() || r.owesWord(place) {
+			if int64(place) == r.current.Load() || r.owesWord(place) || r.isLoadingAt(place) {
 				r.report(ctx, place)
 			}
 		}
@@ -208,6 +223,11 @@ func (r *reporter) isStray() bool {
 	return false
 }
 
+// isLoadingAt reports whether a standby has given it a snapshot, and so must miss it as a stray.
+func (r *reporter) isLoadingAt(place int) bool {
+	return place > 0 && int64(place) == r.loadedAt.Load() && !r.declared.Load()
+}
+
 // owesWord reports whether a node takes it for a stray, which it is no longer.
 func (r *reporter) owesWord(place int) bool {
 	_, taken := r.strayAt.Load(place)
@@ -231,7 +251,7 @@ func (r *reporter) at(place int) *v1.Subscriber {
 	}
 	who := &v1.Subscriber{
 		Name: r.who.Name, Worker: r.who.Worker, Instance: r.who.Instance, ReadsFormat: uint32(stream.Latest),
-		Guest: place > 0, Stray: stray, Home: r.home, AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
+		Guest: place > 0, Stray: stray, Home: r.home, Loading: r.isLoadingAt(place), AgeMs: uint64(time.Since(r.began).Milliseconds()) + 1,
 	}
 	if name := r.ownNode.Load(); name != nil && place > 0 {
 		who.OwnNode = *name
@@ -245,13 +265,17 @@ func (r *reporter) moveTo(place int) *v1.Subscriber {
 		return nil
 	}
 	r.current.Store(int64(place))
+	r.followUpTo(place)
+	who := r.at(place)
+	who.Applies = r.applies
+	return who
+}
+
+func (r *reporter) followUpTo(place int) {
 	for ; r.followed <= place; r.followed++ {
 		next := r.followed
 		r.tasks.Go(func() { r.follow(next) })
 	}
-	who := r.at(place)
-	who.Applies = r.applies
-	return who
 }
 
 func (r *reporter) Replaced() context.Context { return r.replaced }

@@ -46,6 +46,8 @@ type Subscriber struct {
 	Guest bool
 	// Unheard is set for a guest until that node has told it that it is declared. It is a stray: see stray.go.
 	Unheard bool
+	// Loading is set in the report of a stray that has read a snapshot here, without its name.
+	Loading bool
 	// Home stands for a guest's own node, or is empty: see guest.go.
 	Home string
 	// OwnNode is the name of a guest's own node, once it knows that.
@@ -291,6 +293,9 @@ func (b *Board) Report(who Subscriber, next Position, last bool, prefixes ...str
 		r.heedTrail()
 	}
 	r.hear(now, next)
+	if who.Loading {
+		r.serve(now)
+	}
 	r.reports, r.left = true, last
 	if _, dated := r.backlog.find(next.Index); !stuck || dated || r.open > 0 || next.Index >= b.inherited {
 		return nil, nil
@@ -300,6 +305,9 @@ func (b *Board) Report(who Subscriber, next Position, last bool, prefixes ...str
 
 // mayBeginWithReport reports whether a process that has made no call is put on the board, as one that reads at a standby is.
 func (b *Board) mayBeginWithReport(who Subscriber, last bool) bool {
+	if who.isStray() {
+		return who.Loading
+	}
 	w := b.workers[who.Name][who.Worker]
 	return who.isWorker() && (w == nil || !last || len(w.processes) == 0) // One that has ended replaces nobody.
 }

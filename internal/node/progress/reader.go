@@ -88,6 +88,13 @@ func (r *Reader) Handed(block *stream.Signed) {
 	}
 }
 
+// HandedChunk says that the subscriber has got a part of a snapshot.
+func (r *Reader) HandedChunk() {
+	now := r.board.lock()
+	defer r.board.mu.Unlock()
+	r.serve(now)
+}
+
 // Told says that the subscriber is told of all that the node has, and whether the node may lack something.
 func (r *Reader) Told(stale bool) {
 	now := r.board.lock()

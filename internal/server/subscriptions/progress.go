@@ -25,7 +25,7 @@ func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, err
 		Name: given.GetName(), Worker: given.GetWorker(), Instance: given.GetInstance(), Guest: given.GetGuest(),
 		Unheard: given.GetStray(), Holder: rpc.Caller(ctx).Name, ReadsFormat: given.GetReadsFormat(),
 		Age: time.Duration(min(given.GetAgeMs(), maxAgeMs)) * time.Millisecond, Line: rpc.Session(ctx),
-		OwnNode: given.GetOwnNode(),
+		OwnNode: given.GetOwnNode(), Loading: given.GetLoading(),
 	}
 	if home := given.GetHome(); home != 0 { // Copies of one machine give the same.
 		host, _, _ := net.SplitHostPort(rpc.Session(ctx).TLS.RemoteAddr().String())

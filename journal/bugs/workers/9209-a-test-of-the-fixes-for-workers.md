@@ -11,6 +11,16 @@ A tester who had not written 9200 to 9208 read them, and found three regressions
 Tests: `TestAStrayIsOneProcessWhetherOrNotItTellsItsFormat`, `TestALoneWorkerThatReportsHalfAPageAndGoesOnKeepsItsYes`, `TestAWorkerThatRestartsInAnOutageOfTheCoresLeavesNoStray`,
 `TestAStrayWithoutAnIDIsSucceededOnlyAsAtItsOwnDepot`. `TestAwaitMissesEveryWorkerThatAModelDoes` draws restarts, cuts, removals and full tables.
 
+## A second pass
+
+| find | cause | now |
+|---|---|---|
+| The last fix above gave a wrong yes for a stray whose first page was a snapshot's chunk | Only commands counted as being served | A chunk counts |
+| The same in Go, and in earlier releases too | It reads chunks without its name | It reports as `loading` to the standby that gave it one |
+| `status --fleet` said that all was well, while a removed core's worker held up `await` | Only a node's own status showed its workers | It names that worker as a problem |
+
+Tests: `TestAwaitMissesAStrayThatHasOnlyGotAPageOfASnapshot`, `TestAwaitMissesAStrayThatLoadsASnapshot`, `TestStatusNamesTheWorkersOfARemovedCore`.
+
 ## The changed tests, as that tester judged them
 
 | test | verdict |
