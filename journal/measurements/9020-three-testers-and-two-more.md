@@ -15,11 +15,11 @@ The record has no copied machines, first tables of leases, cloned archives or up
 ## Of the fixes
 
 They found six regressions. A stray could crash its node, a file of CR passed as one command, and forgotten connections held commits for 17 s: those are mended, or their change is out. A hub that had only heard of a forwarder
-stopped carrying, which is now an upgrade step. A lone worker without an `instance` can be `shared`, and is a known issue. A stray that loads a snapshot was never declared.
+stopped carrying, which is now an upgrade step. A lone worker without an `instance` can be `shared`, and is a known issue. A stray that loads a snapshot was never declared, which is mended.
 
 Rolls from v0.6.0 and back kept all of 89,970 and 66,100 commands, with pauses of up to 0.75 s. With old and new replicas side by side, 830 holds of a lease never overlapped.
 
-Nobody but their authors has run: the fixes of gaps under load, the votes for a damaged block, the comparison of tables in `publish`, the first format, the idle page, and the links and memory of clients.
+Nobody but their authors has run: the fixes of gaps under load, the votes for a damaged block, the comparison of tables in `publish`, the first format, the idle page, a stray's snapshot, and the links and memory of clients.
 
 ## Whole runs of CI
 
@@ -27,6 +27,7 @@ Nobody but their authors has run: the fixes of gaps under load, the votes for a 
 | --- | --- |
 | a33cf34b | Seed 324 of the tiny bounds failed, for an older bug (entry 9110). Stopped there |
 | 36372e9f | A test hung in virtual time (entry 9017). The machine was then put to other use, at a load of 200, and `TestRequestsAtAndOverTheLimits` and `TestAFrozenDepotKeepsItsWorkersAndLeases` missed deadlines under the race detector. The second then passed 12 of 12. The load is the likely cause, and was not proved to be |
+| f1ab2af3 | Passed, in 1,429 s |
 
 ## Speed
 
