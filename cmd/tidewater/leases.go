@@ -33,6 +33,6 @@ func (f leaseFlags) leaseServer(config *receiver.Config) (*leaseapi.Server, erro
 		return nil, errors.New("--leases-publish-every must be above 0")
 	}
 	server := leaseapi.New(leaseapi.Config{Credentials: f.Leases, Cores: config.Seeds, PublishEvery: every, Logger: config.Node.Logger})
-	config.Mount, config.Learned = server.Mount, server.SetCores
+	config.Services = append(config.Services, server)
 	return server, nil
 }

@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RejectReason int32
+
+const (
+	RejectReason_REJECT_REASON_UNSPECIFIED RejectReason = 0
+	// A command since the position has one of the keys.
+	RejectReason_REJECT_REASON_CHANGED RejectReason = 1
+	// The position is older than the cores' window. Read again.
+	RejectReason_REJECT_REASON_TOO_OLD RejectReason = 2
+	// The position is not known to be of this history.
+	RejectReason_REJECT_REASON_OTHER_HISTORY RejectReason = 3
+)
+
+// Enum value maps for RejectReason.
+var (
+	RejectReason_name = map[int32]string{
+		0: "REJECT_REASON_UNSPECIFIED",
+		1: "REJECT_REASON_CHANGED",
+		2: "REJECT_REASON_TOO_OLD",
+		3: "REJECT_REASON_OTHER_HISTORY",
+	}
+	RejectReason_value = map[string]int32{
+		"REJECT_REASON_UNSPECIFIED":   0,
+		"REJECT_REASON_CHANGED":       1,
+		"REJECT_REASON_TOO_OLD":       2,
+		"REJECT_REASON_OTHER_HISTORY": 3,
+	}
+)
+
+func (x RejectReason) Enum() *RejectReason {
+	p := new(RejectReason)
+	*p = x
+	return p
+}
+
+func (x RejectReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RejectReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_tidewater_v1_submit_proto_enumTypes[0].Descriptor()
+}
+
+func (RejectReason) Type() protoreflect.EnumType {
+	return &file_tidewater_v1_submit_proto_enumTypes[0]
+}
+
+func (x RejectReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RejectReason.Descriptor instead.
+func (RejectReason) EnumDescriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{0}
+}
+
 type Verdict int32
 
 const (
@@ -92,11 +147,11 @@ func (x Verdict) String() string {
 }
 
 func (Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_tidewater_v1_submit_proto_enumTypes[0].Descriptor()
+	return file_tidewater_v1_submit_proto_enumTypes[1].Descriptor()
 }
 
 func (Verdict) Type() protoreflect.EnumType {
-	return &file_tidewater_v1_submit_proto_enumTypes[0]
+	return &file_tidewater_v1_submit_proto_enumTypes[1]
 }
 
 func (x Verdict) Number() protoreflect.EnumNumber {
@@ -105,7 +160,7 @@ func (x Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict.Descriptor instead.
 func (Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{0}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{1}
 }
 
 type CoreState int32
@@ -146,11 +201,11 @@ func (x CoreState) String() string {
 }
 
 func (CoreState) Descriptor() protoreflect.EnumDescriptor {
-	return file_tidewater_v1_submit_proto_enumTypes[1].Descriptor()
+	return file_tidewater_v1_submit_proto_enumTypes[2].Descriptor()
 }
 
 func (CoreState) Type() protoreflect.EnumType {
-	return &file_tidewater_v1_submit_proto_enumTypes[1]
+	return &file_tidewater_v1_submit_proto_enumTypes[2]
 }
 
 func (x CoreState) Number() protoreflect.EnumNumber {
@@ -159,7 +214,7 @@ func (x CoreState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CoreState.Descriptor instead.
 func (CoreState) EnumDescriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{1}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{2}
 }
 
 // Refused is an error's detail. It says that the node turned this attempt down, so
@@ -639,6 +694,301 @@ func (x *SubmitResponse) GetSeq() uint64 {
 	return 0
 }
 
+type SubmitGroupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 128, of 1 MiB in all.
+	Commands []*KeyedCommand `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	// As in SubmitRequest. The group uses one number for each command, from seq on, also if it is rejected.
+	Client uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
+	Seq    uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	Turn   uint64 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	// If set, the group is rejected if a command since then has one of its keys, or one of check.
+	UnchangedSince *Position `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
+	// Further keys for unchanged_since. With the group's own there may be 128.
+	Check         []string `protobuf:"bytes,6,rep,name=check,proto3" json:"check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitGroupRequest) Reset() {
+	*x = SubmitGroupRequest{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitGroupRequest) ProtoMessage() {}
+
+func (x *SubmitGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitGroupRequest.ProtoReflect.Descriptor instead.
+func (*SubmitGroupRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SubmitGroupRequest) GetCommands() []*KeyedCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+func (x *SubmitGroupRequest) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *SubmitGroupRequest) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *SubmitGroupRequest) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *SubmitGroupRequest) GetUnchangedSince() *Position {
+	if x != nil {
+		return x.UnchangedSince
+	}
+	return nil
+}
+
+func (x *SubmitGroupRequest) GetCheck() []string {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
+type KeyedCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyedCommand) Reset() {
+	*x = KeyedCommand{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyedCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyedCommand) ProtoMessage() {}
+
+func (x *KeyedCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyedCommand.ProtoReflect.Descriptor instead.
+func (*KeyedCommand) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeyedCommand) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *KeyedCommand) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type SubmitGroupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Verdict:
+	//
+	//	*SubmitGroupResponse_Index
+	//	*SubmitGroupResponse_Rejected
+	Verdict isSubmitGroupResponse_Verdict `protobuf_oneof:"verdict"`
+	// The first command's name, as receivers see it.
+	Client        uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
+	Seq           uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitGroupResponse) Reset() {
+	*x = SubmitGroupResponse{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitGroupResponse) ProtoMessage() {}
+
+func (x *SubmitGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitGroupResponse.ProtoReflect.Descriptor instead.
+func (*SubmitGroupResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SubmitGroupResponse) GetVerdict() isSubmitGroupResponse_Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *SubmitGroupResponse) GetIndex() uint64 {
+	if x != nil {
+		if x, ok := x.Verdict.(*SubmitGroupResponse_Index); ok {
+			return x.Index
+		}
+	}
+	return 0
+}
+
+func (x *SubmitGroupResponse) GetRejected() *Rejected {
+	if x != nil {
+		if x, ok := x.Verdict.(*SubmitGroupResponse_Rejected); ok {
+			return x.Rejected
+		}
+	}
+	return nil
+}
+
+func (x *SubmitGroupResponse) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *SubmitGroupResponse) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+type isSubmitGroupResponse_Verdict interface {
+	isSubmitGroupResponse_Verdict()
+}
+
+type SubmitGroupResponse_Index struct {
+	// That of the first command.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3,oneof"`
+}
+
+type SubmitGroupResponse_Rejected struct {
+	// None of the commands is ever delivered.
+	Rejected *Rejected `protobuf:"bytes,4,opt,name=rejected,proto3,oneof"`
+}
+
+func (*SubmitGroupResponse_Index) isSubmitGroupResponse_Verdict() {}
+
+func (*SubmitGroupResponse_Rejected) isSubmitGroupResponse_Verdict() {}
+
+// Rejected says why a condition has failed. A repeat may get no reason.
+type Rejected struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason RejectReason           `protobuf:"varint,1,opt,name=reason,proto3,enum=tidewater.v1.RejectReason" json:"reason,omitempty"`
+	// With CHANGED: the index of a command that has one of the keys.
+	ChangedIndex  uint64 `protobuf:"varint,2,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejected) Reset() {
+	*x = Rejected{}
+	mi := &file_tidewater_v1_submit_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejected) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejected) ProtoMessage() {}
+
+func (x *Rejected) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_submit_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejected.ProtoReflect.Descriptor instead.
+func (*Rejected) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Rejected) GetReason() RejectReason {
+	if x != nil {
+		return x.Reason
+	}
+	return RejectReason_REJECT_REASON_UNSPECIFIED
+}
+
+func (x *Rejected) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
+	}
+	return 0
+}
+
 // A PipelineRequest is at most 2 MiB.
 type PipelineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +1022,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +1034,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[9]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +1047,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PipelineRequest) GetClient() uint64 {
@@ -809,7 +1159,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1171,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[10]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1184,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PipelineResponse) GetAnswers() []*Answer {
@@ -937,7 +1287,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[11]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1299,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[11]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1312,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Opened) GetVerdict() Verdict {
@@ -1007,7 +1357,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[12]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1369,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[12]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1382,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_submit_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetVerdict() Verdict {
@@ -1075,7 +1425,7 @@ type ListSessionsResponse_Session struct {
 
 func (x *ListSessionsResponse_Session) Reset() {
 	*x = ListSessionsResponse_Session{}
-	mi := &file_tidewater_v1_submit_proto_msgTypes[13]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1437,7 @@ func (x *ListSessionsResponse_Session) String() string {
 func (*ListSessionsResponse_Session) ProtoMessage() {}
 
 func (x *ListSessionsResponse_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_submit_proto_msgTypes[13]
+	mi := &file_tidewater_v1_submit_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1478,7 @@ var File_tidewater_v1_submit_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\n" +
-	"\x19tidewater/v1/submit.proto\x12\ftidewater.v1\"\t\n" +
+	"\x19tidewater/v1/submit.proto\x12\ftidewater.v1\x1a\x1btidewater/v1/position.proto\"\t\n" +
 	"\aRefused\"\x11\n" +
 	"\x0fRegisterRequest\"*\n" +
 	"\x10RegisterResponse\x12\x16\n" +
@@ -1160,7 +1510,26 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xd6\x02\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xe1\x01\n" +
+	"\x12SubmitGroupRequest\x126\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1a.tidewater.v1.KeyedCommandR\bcommands\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\x04R\x04turn\x12?\n" +
+	"\x0funchanged_since\x18\x05 \x01(\v2\x16.tidewater.v1.PositionR\x0eunchangedSince\x12\x14\n" +
+	"\x05check\x18\x06 \x03(\tR\x05check\"4\n" +
+	"\fKeyedCommand\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x98\x01\n" +
+	"\x13SubmitGroupResponse\x12\x16\n" +
+	"\x05index\x18\x01 \x01(\x04H\x00R\x05index\x124\n" +
+	"\brejected\x18\x04 \x01(\v2\x16.tidewater.v1.RejectedH\x00R\brejected\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seqB\t\n" +
+	"\averdict\"c\n" +
+	"\bRejected\x122\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x1a.tidewater.v1.RejectReasonR\x06reason\x12#\n" +
+	"\rchanged_index\x18\x02 \x01(\x04R\fchangedIndex\"\xd6\x02\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
@@ -1201,7 +1570,12 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05indexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a*\xfe\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05indexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a*\x84\x01\n" +
+	"\fRejectReason\x12\x1d\n" +
+	"\x19REJECT_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15REJECT_REASON_CHANGED\x10\x01\x12\x19\n" +
+	"\x15REJECT_REASON_TOO_OLD\x10\x02\x12\x1f\n" +
+	"\x1bREJECT_REASON_OTHER_HISTORY\x10\x03*\xfe\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x13\n" +
@@ -1219,13 +1593,14 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x16CORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CORE_STATE_SERVING\x10\x01\x12\x13\n" +
 	"\x0fCORE_STATE_AWAY\x10\x02\x12\x17\n" +
-	"\x13CORE_STATE_REFUSING\x10\x032\xc5\x03\n" +
+	"\x13CORE_STATE_REFUSING\x10\x032\x99\x04\n" +
 	"\rSubmitService\x12I\n" +
 	"\bRegister\x12\x1d.tidewater.v1.RegisterRequest\x1a\x1e.tidewater.v1.RegisterResponse\x12?\n" +
 	"\aPrepare\x12\x19.tidewater.v1.OpenRequest\x1a\x19.tidewater.v1.OpenRequest\x12=\n" +
 	"\x04Open\x12\x19.tidewater.v1.OpenRequest\x1a\x1a.tidewater.v1.OpenResponse\x12U\n" +
 	"\fListSessions\x12!.tidewater.v1.ListSessionsRequest\x1a\".tidewater.v1.ListSessionsResponse\x12C\n" +
-	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12M\n" +
+	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12R\n" +
+	"\vSubmitGroup\x12 .tidewater.v1.SubmitGroupRequest\x1a!.tidewater.v1.SubmitGroupResponse\x12M\n" +
 	"\bPipeline\x12\x1d.tidewater.v1.PipelineRequest\x1a\x1e.tidewater.v1.PipelineResponse(\x010\x01B:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"
 
 var (
@@ -1240,52 +1615,64 @@ func file_tidewater_v1_submit_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_submit_proto_rawDescData
 }
 
-var file_tidewater_v1_submit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tidewater_v1_submit_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tidewater_v1_submit_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tidewater_v1_submit_proto_goTypes = []any{
-	(Verdict)(0),                         // 0: tidewater.v1.Verdict
-	(CoreState)(0),                       // 1: tidewater.v1.CoreState
-	(*Refused)(nil),                      // 2: tidewater.v1.Refused
-	(*RegisterRequest)(nil),              // 3: tidewater.v1.RegisterRequest
-	(*RegisterResponse)(nil),             // 4: tidewater.v1.RegisterResponse
-	(*OpenRequest)(nil),                  // 5: tidewater.v1.OpenRequest
-	(*OpenResponse)(nil),                 // 6: tidewater.v1.OpenResponse
-	(*ListSessionsRequest)(nil),          // 7: tidewater.v1.ListSessionsRequest
-	(*ListSessionsResponse)(nil),         // 8: tidewater.v1.ListSessionsResponse
-	(*SubmitRequest)(nil),                // 9: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),               // 10: tidewater.v1.SubmitResponse
-	(*PipelineRequest)(nil),              // 11: tidewater.v1.PipelineRequest
-	(*PipelineResponse)(nil),             // 12: tidewater.v1.PipelineResponse
-	(*Opened)(nil),                       // 13: tidewater.v1.Opened
-	(*Answer)(nil),                       // 14: tidewater.v1.Answer
-	(*ListSessionsResponse_Session)(nil), // 15: tidewater.v1.ListSessionsResponse.Session
+	(RejectReason)(0),                    // 0: tidewater.v1.RejectReason
+	(Verdict)(0),                         // 1: tidewater.v1.Verdict
+	(CoreState)(0),                       // 2: tidewater.v1.CoreState
+	(*Refused)(nil),                      // 3: tidewater.v1.Refused
+	(*RegisterRequest)(nil),              // 4: tidewater.v1.RegisterRequest
+	(*RegisterResponse)(nil),             // 5: tidewater.v1.RegisterResponse
+	(*OpenRequest)(nil),                  // 6: tidewater.v1.OpenRequest
+	(*OpenResponse)(nil),                 // 7: tidewater.v1.OpenResponse
+	(*ListSessionsRequest)(nil),          // 8: tidewater.v1.ListSessionsRequest
+	(*ListSessionsResponse)(nil),         // 9: tidewater.v1.ListSessionsResponse
+	(*SubmitRequest)(nil),                // 10: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),               // 11: tidewater.v1.SubmitResponse
+	(*SubmitGroupRequest)(nil),           // 12: tidewater.v1.SubmitGroupRequest
+	(*KeyedCommand)(nil),                 // 13: tidewater.v1.KeyedCommand
+	(*SubmitGroupResponse)(nil),          // 14: tidewater.v1.SubmitGroupResponse
+	(*Rejected)(nil),                     // 15: tidewater.v1.Rejected
+	(*PipelineRequest)(nil),              // 16: tidewater.v1.PipelineRequest
+	(*PipelineResponse)(nil),             // 17: tidewater.v1.PipelineResponse
+	(*Opened)(nil),                       // 18: tidewater.v1.Opened
+	(*Answer)(nil),                       // 19: tidewater.v1.Answer
+	(*ListSessionsResponse_Session)(nil), // 20: tidewater.v1.ListSessionsResponse.Session
+	(*Position)(nil),                     // 21: tidewater.v1.Position
 }
 var file_tidewater_v1_submit_proto_depIdxs = []int32{
-	15, // 0: tidewater.v1.ListSessionsResponse.sessions:type_name -> tidewater.v1.ListSessionsResponse.Session
-	5,  // 1: tidewater.v1.PipelineRequest.open:type_name -> tidewater.v1.OpenRequest
-	14, // 2: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
-	1,  // 3: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
-	13, // 4: tidewater.v1.PipelineResponse.opened:type_name -> tidewater.v1.Opened
-	0,  // 5: tidewater.v1.Opened.verdict:type_name -> tidewater.v1.Verdict
-	6,  // 6: tidewater.v1.Opened.session:type_name -> tidewater.v1.OpenResponse
-	0,  // 7: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
-	3,  // 8: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
-	5,  // 9: tidewater.v1.SubmitService.Prepare:input_type -> tidewater.v1.OpenRequest
-	5,  // 10: tidewater.v1.SubmitService.Open:input_type -> tidewater.v1.OpenRequest
-	7,  // 11: tidewater.v1.SubmitService.ListSessions:input_type -> tidewater.v1.ListSessionsRequest
-	9,  // 12: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
-	11, // 13: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
-	4,  // 14: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
-	5,  // 15: tidewater.v1.SubmitService.Prepare:output_type -> tidewater.v1.OpenRequest
-	6,  // 16: tidewater.v1.SubmitService.Open:output_type -> tidewater.v1.OpenResponse
-	8,  // 17: tidewater.v1.SubmitService.ListSessions:output_type -> tidewater.v1.ListSessionsResponse
-	10, // 18: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
-	12, // 19: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	20, // 0: tidewater.v1.ListSessionsResponse.sessions:type_name -> tidewater.v1.ListSessionsResponse.Session
+	13, // 1: tidewater.v1.SubmitGroupRequest.commands:type_name -> tidewater.v1.KeyedCommand
+	21, // 2: tidewater.v1.SubmitGroupRequest.unchanged_since:type_name -> tidewater.v1.Position
+	15, // 3: tidewater.v1.SubmitGroupResponse.rejected:type_name -> tidewater.v1.Rejected
+	0,  // 4: tidewater.v1.Rejected.reason:type_name -> tidewater.v1.RejectReason
+	6,  // 5: tidewater.v1.PipelineRequest.open:type_name -> tidewater.v1.OpenRequest
+	19, // 6: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
+	2,  // 7: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
+	18, // 8: tidewater.v1.PipelineResponse.opened:type_name -> tidewater.v1.Opened
+	1,  // 9: tidewater.v1.Opened.verdict:type_name -> tidewater.v1.Verdict
+	7,  // 10: tidewater.v1.Opened.session:type_name -> tidewater.v1.OpenResponse
+	1,  // 11: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
+	4,  // 12: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
+	6,  // 13: tidewater.v1.SubmitService.Prepare:input_type -> tidewater.v1.OpenRequest
+	6,  // 14: tidewater.v1.SubmitService.Open:input_type -> tidewater.v1.OpenRequest
+	8,  // 15: tidewater.v1.SubmitService.ListSessions:input_type -> tidewater.v1.ListSessionsRequest
+	10, // 16: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
+	12, // 17: tidewater.v1.SubmitService.SubmitGroup:input_type -> tidewater.v1.SubmitGroupRequest
+	16, // 18: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
+	5,  // 19: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
+	6,  // 20: tidewater.v1.SubmitService.Prepare:output_type -> tidewater.v1.OpenRequest
+	7,  // 21: tidewater.v1.SubmitService.Open:output_type -> tidewater.v1.OpenResponse
+	9,  // 22: tidewater.v1.SubmitService.ListSessions:output_type -> tidewater.v1.ListSessionsResponse
+	11, // 23: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
+	14, // 24: tidewater.v1.SubmitService.SubmitGroup:output_type -> tidewater.v1.SubmitGroupResponse
+	17, // 25: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_submit_proto_init() }
@@ -1293,15 +1680,20 @@ func file_tidewater_v1_submit_proto_init() {
 	if File_tidewater_v1_submit_proto != nil {
 		return
 	}
+	file_tidewater_v1_position_proto_init()
 	file_tidewater_v1_submit_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tidewater_v1_submit_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tidewater_v1_submit_proto_msgTypes[11].OneofWrappers = []any{
+		(*SubmitGroupResponse_Index)(nil),
+		(*SubmitGroupResponse_Rejected)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_submit_proto_rawDesc), len(file_tidewater_v1_submit_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   14,
+			NumEnums:      3,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1108,7 +1108,9 @@ type Command struct {
 	// The key that it was submitted under, if any.
 	Key string `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
 	// The name in the credentials that submitted it, as the cores saw it. Absent in commands from before v0.4.0.
-	Sender        string `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sender string `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
+	// In a group of several commands: the index of its last. Store no position within a group.
+	GroupEnd      uint64 `protobuf:"varint,11,opt,name=group_end,json=groupEnd,proto3" json:"group_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1213,13 @@ func (x *Command) GetSender() string {
 		return x.Sender
 	}
 	return ""
+}
+
+func (x *Command) GetGroupEnd() uint64 {
+	if x != nil {
+		return x.GroupEnd
+	}
+	return 0
 }
 
 // Trimmed says that an operator has deleted the index that was asked for.
@@ -1641,7 +1650,7 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\v2\x16.tidewater.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"Z\n" +
 	"\x14ReadSnapshotResponse\x12B\n" +
-	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\x8d\x02\n" +
+	"\x0esnapshot_chunk\x18\x01 \x01(\v2\x1b.tidewater.v1.SnapshotChunkR\rsnapshotChunk\"\xaa\x02\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
@@ -1653,7 +1662,8 @@ const file_tidewater_v1_subscribe_proto_rawDesc = "" +
 	"\brestores\x18\b \x01(\x04R\brestores\x12\x10\n" +
 	"\x03key\x18\t \x01(\tR\x03key\x12\x16\n" +
 	"\x06sender\x18\n" +
-	" \x01(\tR\x06sender\"m\n" +
+	" \x01(\tR\x06sender\x12\x1b\n" +
+	"\tgroup_end\x18\v \x01(\x04R\bgroupEnd\"m\n" +
 	"\aTrimmed\x12!\n" +
 	"\foldest_index\x18\x01 \x01(\x04R\voldestIndex\x12%\n" +
 	"\x0ekept_elsewhere\x18\x02 \x01(\bR\rkeptElsewhere\x12\x18\n" +

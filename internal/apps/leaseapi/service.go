@@ -15,6 +15,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/rpc"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
@@ -28,7 +29,7 @@ const (
 )
 
 // Mount serves LeaseService on a node, which is then ready only while the Server answers.
-func (s *Server) Mount(n *node.Node) {
+func (s *Server) Mount(n *node.Node, _ transport.Network) {
 	n.Describe(func(status *v1.NodeStatus) { s.describe(n, status) })
 	path, handler := tidewaterv1connect.NewLeaseServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), rpc.StrictJSON())
 	// Each has its own limit, so that callers who wait cannot keep a holder from renewing.

@@ -78,7 +78,7 @@ func testAWaiterWhoseMachineHasDiedGetsNoLease(t *testing.T) {
 		Credentials: cluster.File(identity.Client, "leases"), Cores: cluster.Addresses, Network: cluster.Network,
 		Logger: slog.New(slog.DiscardHandler),
 	})
-	s.Mount(n)
+	s.Mount(n, nil)
 	n.Serve()
 	tasks.Go(func() { s.Run(ctx, receiver) })
 	acquire := func(holder string, ttl time.Duration) error {

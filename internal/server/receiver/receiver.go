@@ -34,12 +34,18 @@ type Config struct {
 	Watch func(counters func() *v1.Counters)
 	// Trace, if set, is told of the steps on the way of commands.
 	Trace trace.Func
-	// Mount, if set, adds to what the node serves.
-	Mount func(*node.Node)
-	// Learned, if set, is told the seeds and the cores that the receiver knows of: at its start, and when they change.
-	Learned func(addresses []string)
+	// Services are what the node serves besides.
+	Services []Service
 	// Ended, if set, is told when the receiver stops relaying, and why, unless that is Close.
 	Ended func(error)
+}
+
+// Service is an application that a receiver serves on its own port.
+type Service interface {
+	// Mount adds the service's calls, before the node serves. toCores reaches them through a hub if need be.
+	Mount(n *node.Node, toCores transport.Network)
+	// SetCores is told the seeds and the cores that the receiver knows of: at its start, and when they change.
+	SetCores(addresses []string)
 }
 
 // Receiver is a running receiver.
@@ -106,8 +112,8 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 		defer telling.Unlock()
 		r.SetSeeds(known.all())
 		n.Renewals().SetSources(known.all())
-		if config.Learned != nil {
-			config.Learned(known.all())
+		for _, service := range config.Services {
+			service.SetCores(known.all())
 		}
 	}
 	n.OnHistory(func() {
@@ -125,8 +131,8 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	})
 	heads.HTTP, heads.Cores = reporter.Current.HTTP, reporter.Current.Nodes
 	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.IsCore, mostTunnels(limits)).Serve)
-	if config.Mount != nil {
-		config.Mount(n)
+	for _, service := range config.Services {
+		service.Mount(n, toCores)
 	}
 	n.Serve()
 	if config.Ended != nil {

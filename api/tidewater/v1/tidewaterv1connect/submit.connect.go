@@ -44,6 +44,9 @@ const (
 	SubmitServiceListSessionsProcedure = "/tidewater.v1.SubmitService/ListSessions"
 	// SubmitServiceSubmitProcedure is the fully-qualified name of the SubmitService's Submit RPC.
 	SubmitServiceSubmitProcedure = "/tidewater.v1.SubmitService/Submit"
+	// SubmitServiceSubmitGroupProcedure is the fully-qualified name of the SubmitService's SubmitGroup
+	// RPC.
+	SubmitServiceSubmitGroupProcedure = "/tidewater.v1.SubmitService/SubmitGroup"
 	// SubmitServicePipelineProcedure is the fully-qualified name of the SubmitService's Pipeline RPC.
 	SubmitServicePipelineProcedure = "/tidewater.v1.SubmitService/Pipeline"
 )
@@ -84,6 +87,8 @@ type SubmitServiceClient interface {
 	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
 	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
+	// SubmitGroup commits some commands under consecutive indexes, or none. Its errors are those of Submit.
+	SubmitGroup(context.Context, *connect.Request[v1.SubmitGroupRequest]) (*connect.Response[v1.SubmitGroupResponse], error)
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After
 	// the client's last request, the core answers what is left and ends the call.
@@ -131,6 +136,12 @@ func NewSubmitServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(submitServiceMethods.ByName("Submit")),
 			connect.WithClientOptions(opts...),
 		),
+		submitGroup: connect.NewClient[v1.SubmitGroupRequest, v1.SubmitGroupResponse](
+			httpClient,
+			baseURL+SubmitServiceSubmitGroupProcedure,
+			connect.WithSchema(submitServiceMethods.ByName("SubmitGroup")),
+			connect.WithClientOptions(opts...),
+		),
 		pipeline: connect.NewClient[v1.PipelineRequest, v1.PipelineResponse](
 			httpClient,
 			baseURL+SubmitServicePipelineProcedure,
@@ -147,6 +158,7 @@ type submitServiceClient struct {
 	open         *connect.Client[v1.OpenRequest, v1.OpenResponse]
 	listSessions *connect.Client[v1.ListSessionsRequest, v1.ListSessionsResponse]
 	submit       *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	submitGroup  *connect.Client[v1.SubmitGroupRequest, v1.SubmitGroupResponse]
 	pipeline     *connect.Client[v1.PipelineRequest, v1.PipelineResponse]
 }
 
@@ -173,6 +185,11 @@ func (c *submitServiceClient) ListSessions(ctx context.Context, req *connect.Req
 // Submit calls tidewater.v1.SubmitService.Submit.
 func (c *submitServiceClient) Submit(ctx context.Context, req *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
 	return c.submit.CallUnary(ctx, req)
+}
+
+// SubmitGroup calls tidewater.v1.SubmitService.SubmitGroup.
+func (c *submitServiceClient) SubmitGroup(ctx context.Context, req *connect.Request[v1.SubmitGroupRequest]) (*connect.Response[v1.SubmitGroupResponse], error) {
+	return c.submitGroup.CallUnary(ctx, req)
 }
 
 // Pipeline calls tidewater.v1.SubmitService.Pipeline.
@@ -216,6 +233,8 @@ type SubmitServiceHandler interface {
 	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
 	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
+	// SubmitGroup commits some commands under consecutive indexes, or none. Its errors are those of Submit.
+	SubmitGroup(context.Context, *connect.Request[v1.SubmitGroupRequest]) (*connect.Response[v1.SubmitGroupResponse], error)
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After
 	// the client's last request, the core answers what is left and ends the call.
@@ -259,6 +278,12 @@ func NewSubmitServiceHandler(svc SubmitServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(submitServiceMethods.ByName("Submit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	submitServiceSubmitGroupHandler := connect.NewUnaryHandler(
+		SubmitServiceSubmitGroupProcedure,
+		svc.SubmitGroup,
+		connect.WithSchema(submitServiceMethods.ByName("SubmitGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	submitServicePipelineHandler := connect.NewBidiStreamHandler(
 		SubmitServicePipelineProcedure,
 		svc.Pipeline,
@@ -277,6 +302,8 @@ func NewSubmitServiceHandler(svc SubmitServiceHandler, opts ...connect.HandlerOp
 			submitServiceListSessionsHandler.ServeHTTP(w, r)
 		case SubmitServiceSubmitProcedure:
 			submitServiceSubmitHandler.ServeHTTP(w, r)
+		case SubmitServiceSubmitGroupProcedure:
+			submitServiceSubmitGroupHandler.ServeHTTP(w, r)
 		case SubmitServicePipelineProcedure:
 			submitServicePipelineHandler.ServeHTTP(w, r)
 		default:
@@ -306,6 +333,10 @@ func (UnimplementedSubmitServiceHandler) ListSessions(context.Context, *connect.
 
 func (UnimplementedSubmitServiceHandler) Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.Submit is not implemented"))
+}
+
+func (UnimplementedSubmitServiceHandler) SubmitGroup(context.Context, *connect.Request[v1.SubmitGroupRequest]) (*connect.Response[v1.SubmitGroupResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.SubmitService.SubmitGroup is not implemented"))
 }
 
 func (UnimplementedSubmitServiceHandler) Pipeline(context.Context, *connect.BidiStream[v1.PipelineRequest, v1.PipelineResponse]) error {
