@@ -30,7 +30,7 @@
 //	reach.go      whether a node can be dialed; full.go, whether it has room for more
 //	train.go      timing the uplink; thrift.go, sparing it
 //	strand.go     further connections on a long link
-//	head.go       how far the stream has come
+//	head.go       how far the stream has come; rest.go, falling silent while it has no commands
 //	cache.go      the pieces in memory; source.go, those in a core's log
 //	spool.go      the lane that a receiver keeps on its disk
 //	bookmark.go   keeping what was fetched for a reader that pauses

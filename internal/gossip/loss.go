@@ -79,7 +79,7 @@ func (m *Machine) watch(l *lane) {
 	if l.dueAt > 0 {
 		wait = min(wait, max(l.dueAt-p.heardAt, 0)+l.dueWaits.Timeout()+(m.timeout(p)-p.Distance)/2)
 	}
-	if p.probedAt == 0 && m.reached(p.heardAt+min(wait<<min(l.probes, 8), longestQuiet)) {
+	if p.probedAt == 0 && !m.trustsSilence(l) && m.reached(p.heardAt+min(wait<<min(l.probes, 8), longestQuiet)) {
 		l.probes++
 		m.probe(p)
 	}

@@ -67,7 +67,8 @@ func (m *Machine) deaf(p *Peer) bool {
 // dead reports whether a link should be closed.
 func (m *Machine) dead(p *Peer, inNeed bool) bool {
 	deaf := p.Samples > 0 && m.wall-p.Status.Echo > 3*deadAfter // it talks, and hears nothing
-	if m.Now-p.heardAt > deadAfter || deaf || m.strandLost(p) {
+	unexcused := m.Now-p.restedAt > deadAfter
+	if unexcused && (m.Now-p.heardAt > deadAfter || deaf) || m.strandLost(p) {
 		return true
 	}
 	return m.silent(p) && inNeed && m.Now-p.probedAt > m.timeout(p)+replaceAfter

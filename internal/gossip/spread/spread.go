@@ -71,6 +71,8 @@ const (
 	usualLinks      = 3 * nearNeighbors
 )
 
+const idleExploreEvery = 15 * time.Minute
+
 // Tune implements gossip.Policy.
 func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	p.height = heightOf(v)
@@ -99,6 +101,9 @@ func (p *Policy) Tune(v *gossip.View) gossip.Tuning {
 	p.tuneShare(v, &t)
 	p.tuneTalk(v, &t)
 	p.tuneLinks(v, &t.Overlay)
+	if o := &t.Overlay; v.Idle { // a handshake takes as many bytes as half a minute of ticks
+		o.ExploreEvery, o.Content = idleExploreEvery, o.Content || len(v.Peers) >= o.Near
+	}
 	t.MostBacklog, t.Spacing = p.mostBacklog(v), spacing(v)
 	t.FillerBytes, t.TrainLength = p.trainBytes(v), p.trainLength(v)
 	t.StatusEvery = p.statusEvery(v)
@@ -112,7 +117,9 @@ func (p *Policy) Acked(v *gossip.View, peer *gossip.Peer, d gossip.Delivery) {
 	} else {
 		p.adjustWindow(v, peer, d)
 	}
-	p.uplink.add(v, peer, d)
+	if !v.Idle { // an empty block that is held up would cut the capacity, and no train would mend that
+		p.uplink.add(v, peer, d)
+	}
 }
 
 // Readings implements gossip.Policy.

@@ -4,7 +4,7 @@ package spread
 //
 // Signal: whether the latest train, or the children's pieces, bore out the capacity.
 // Action: each train that does doubles the wait for the next. A surprise shortens it again.
-// Bound: a train takes trainTime, or twice that under noise, and the next waits twice as long as it took.
+// Bound: a train takes trainTime, or twice that under noise, and the next waits twice as long as it took. An idle node sends none.
 // It settles because a line that stays as it is brings no surprise.
 
 import (
@@ -55,7 +55,7 @@ func (p *Policy) trainBytes(v *gossip.View) int {
 	if lanes > 0.5 && (lanes+1)*v.StreamRate > gossip.Lanes*u.capacity {
 		wait = min(wait, fullWait)
 	}
-	if v.Now < u.trains.since+wait || v.Backlog > 0 {
+	if v.Idle || v.Now < u.trains.since+wait || v.Backlog > 0 {
 		return 0
 	}
 	length := min(max(trainTime, 4*u.noise), 2*trainTime)
