@@ -62,7 +62,7 @@ func (m *Machine) NoteHostDelay(wait time.Duration) {
 	h.delay, h.busy = delayOf(h.waits), latestOf(h.waits) > shortHost
 	ranShort := h.delay > shortHost && !wasShort
 	doubled := h.delay > shortHost/2 && float64(h.delay) > 2*h.told.now(m.Now)
-	if !ranShort && !doubled {
+	if !ranShort && !doubled || m.Idle { // the Status that ends a rest is soon enough
 		return
 	}
 	h.told.raise(m.Now, float64(h.delay))
