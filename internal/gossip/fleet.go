@@ -3,6 +3,8 @@ package gossip
 import (
 	"slices"
 	"time"
+
+	"tidewater.example/tidewater/internal/gossip/membership"
 )
 
 const (
@@ -17,6 +19,7 @@ const (
 // Fleet is what a node's neighbors, sources apart, say of themselves, which is zero without any, and OwnDelay.
 type Fleet struct {
 	// Uplink is what the median piece leaves on, in bytes a second, since each relays as much as it can carry.
+	// Guests count only if there are no others. Hardly a piece leaves on their lines, however many they are.
 	Uplink int
 	// HostDelay is the wait for a processor that a quarter of them have at least. Those that relay
 	// count more often, since more pieces wait there.
@@ -29,16 +32,24 @@ type Fleet struct {
 
 // Fleet returns the node's sample of the receivers.
 func (m *Machine) Fleet() Fleet {
-	var uplinks []int
+	var uplinks, guests []int
 	var delays []time.Duration
 	spacing := m.tuning.Spacing
 	for _, p := range m.Peers {
 		if !p.Source && p.statusAt > 0 {
-			uplinks, spacing = append(uplinks, p.Status.usualUplink()), max(spacing, p.Status.Spacing)
+			spacing = max(spacing, p.Status.Spacing)
+			if p.Reach == membership.Unreachable {
+				guests = append(guests, p.Status.usualUplink())
+			} else {
+				uplinks = append(uplinks, p.Status.usualUplink())
+			}
 			for range min(1+p.Status.Load/loadPerCount, mostCounts) {
 				delays = append(delays, p.Status.HostDelay)
 			}
 		}
+	}
+	if len(uplinks) == 0 {
+		uplinks = guests
 	}
 	if len(uplinks) == 0 {
 		return Fleet{OwnDelay: m.hostDelay()}

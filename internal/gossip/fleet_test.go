@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/gossip/membership"
 )
 
 func TestASourceHearsOfHostsThatAreShortButNotOfAStall(t *testing.T) {
@@ -38,6 +39,21 @@ func TestAWeakMajorityDoesNotPassForTheRelays(t *testing.T) {
 	}
 	if r.run(5 * time.Second); r.source.Fleet().Uplink != strong {
 		t.Errorf("%+v", r.source.Fleet())
+	}
+}
+
+func TestACrowdOfGuestsDoesNotPassForTheRelays(t *testing.T) {
+	const weak, strong = 1 << 20, 20 << 20
+	r := newRig(t, 0)
+	for range 2 * strong / weak {
+		r.addPuppet(r.source).amend = func(s *gossip.Status) { s.Capacity, s.Reach = weak, membership.Unreachable }
+	}
+	if r.run(5 * time.Second); r.source.Fleet().Uplink != weak {
+		t.Errorf("with guests alone: %+v", r.source.Fleet())
+	}
+	r.addPuppet(r.source).amend = func(s *gossip.Status) { s.Capacity = strong }
+	if r.run(5 * time.Second); r.source.Fleet().Uplink != strong {
+		t.Errorf("beside a hub: %+v", r.source.Fleet())
 	}
 }
 
