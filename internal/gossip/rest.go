@@ -15,8 +15,8 @@ import (
 const (
 	// idleAfter leaves a new node the time to find its neighbors, and to time its uplink.
 	idleAfter = 20 * time.Second
-	// restingBeat is added to the time between heartbeats on a link that rests.
-	restingBeat = 2 * time.Minute
+	// restingBeat is added to the time between heartbeats on a link that rests. The transport's keep-alives find a dead machine sooner.
+	restingBeat = 5 * time.Minute
 	// Ticks come twice in the promised time. One that takes tickLateAfter leaves the rest of that to find another parent.
 	tickLateAfter = stream.DeliveryDeadline * 5 / 8
 	// After ticksLostAfter without one, a node no longer knows that there are no commands.
