@@ -89,7 +89,6 @@ func (m *Machine) keep(piece Piece, since time.Duration) *held {
 	h, lane := &held{Piece: piece, since: since, keptAt: m.Now}, piece.lane()
 	b.pieces[piece.Part], b.missing = h, b.missing-1
 	c.byAge[lane], c.bytes = append(c.byAge[lane], h), c.bytes+h.cost()
-	m.notePiece(&piece)
 	m.wakeFeeds(lane)
 	return h
 }

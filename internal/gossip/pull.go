@@ -103,7 +103,7 @@ func (m *Machine) fellowsQueue(l *lane) time.Duration {
 // lender returns whom to pull from: a relay in the zone that has room, and has
 // advertised the piece or else has a path that parts early from the lane's own.
 func (m *Machine) lender(l *lane) (best *Peer) {
-	if m.choked(l.track) || m.host.busy {
+	if m.choked(l.track) || m.mayLackTime(l) {
 		return nil // a copy would only lengthen the node's own queue
 	}
 	var least time.Duration
@@ -135,6 +135,16 @@ func (m *Machine) lender(l *lane) (best *Peer) {
 		}
 	}
 	return best
+}
+
+// mayLackTime reports an overdue lane that may only be waiting for the node's own host. A host that stalls can have time to
+// spare in between: it shows that by keeping up with another lane, while this one has got nothing for half of a stall.
+func (m *Machine) mayLackTime(l *lane) bool {
+	if !m.host.busy {
+		return false
+	}
+	keepsUp := slices.ContainsFunc(l.track.lanes[:], func(other lane) bool { return other.cursor > l.cursor && !m.isLate(&other) })
+	return !keepsUp || m.Now-l.dueAt <= Stall(m.hostDelay())/2
 }
 
 // mayLend keeps a crowd that stalls together off the sources and the long links. Only

@@ -30,6 +30,30 @@ func TestAnOverduePieceIsPulledByAnotherPathAndTheParentStays(t *testing.T) {
 	})
 }
 
+func TestAHostThatStallsPullsOnlyWhileItKeepsUpWithAnotherLane(t *testing.T) {
+	for name, keepsUp := range map[string]bool{"one lane waits": true, "all wait": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 0)
+			second := s.addRelay(0, 1, 4)
+			s.addLender(1, 3)
+			s.parent.send(&gossip.Verdict{ID: s.parent.feeds[0].id}) // that lane goes to the second
+			s.parent.feeds = s.parent.feeds[1:]
+			s.flow(time.Second)
+			for range 3 {
+				s.node.NoteHostDelay(20 * time.Millisecond)
+			}
+			if keepsUp {
+				s.stall(briefStall, second)
+			} else {
+				s.stall(briefStall, second, s.parent)
+			}
+			if pulls := s.node.Counters().PullsSent; (pulls > 0) != keepsUp {
+				t.Errorf("it sent %d pulls", pulls)
+			}
+		})
+	}
+}
+
 func TestNothingIsPulledFromBelowTheParent(t *testing.T) {
 	s := newStage(t, 0)
 	below := s.addLender(s.parent.path...)

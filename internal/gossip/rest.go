@@ -33,7 +33,7 @@ type rest struct {
 	askedForTick bool
 }
 
-// notePiece wakes the node if a piece that it takes or sends has commands, however old, or is of a run.
+// notePiece wakes the node if a piece that it publishes, takes or sends has commands, however old, or is of a run.
 func (m *Machine) notePiece(piece *Piece) {
 	if piece.Count > 0 || piece.Number >= FirstRunNumber {
 		m.endRest()

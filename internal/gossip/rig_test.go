@@ -65,6 +65,9 @@ type rigNode struct {
 	// heldBytes counts the pieces that it has not released, and loads its reads of the log.
 	heldBytes, loads int
 	dials            int
+	// talkedBytes counts its messages, and tickAt is when it was last sent a tick.
+	talkedBytes int
+	tickAt      time.Duration
 	// uplink, unless 0, is the bytes a second that it can send. That is busy until uplinkFreeAt.
 	uplink       int
 	uplinkFreeAt time.Duration
@@ -295,7 +298,9 @@ func (n *rigNode) send(conn gossip.Conn, deliver func(to *rigNode, now time.Dura
 }
 
 func (n *rigNode) Send(conn gossip.Conn, message gossip.Message) {
-	message, err := gossip.ParseMessage(gossip.AppendMessage(nil, message))
+	wire := gossip.AppendMessage(nil, message)
+	n.talkedBytes += len(wire)
+	message, err := gossip.ParseMessage(wire)
 	if err != nil {
 		n.rig.t.Fatalf("%s sent an unreadable %T: %v", n.name, message, err)
 	}
@@ -355,6 +360,7 @@ func (n *rigNode) SendPiece(conn gossip.Conn, envelope gossip.Envelope, piece go
 func (n *rigNode) SendTick(conn gossip.Conn, tick gossip.Tick) {
 	n.send(conn, func(to *rigNode, now time.Duration) {
 		if to.puppet == nil {
+			to.tickAt = now
 			to.ReceiveTick(now, tick)
 		}
 	})

@@ -45,6 +45,7 @@ type find struct {
 func (m *Machine) Publish(now time.Duration, block Block) {
 	m.begin(now)
 	m.learnHead(block[0].Number)
+	m.notePiece(&block[0])
 	for _, piece := range block {
 		if m.source.live { // a backlog that it makes up says nothing of the stream's rate
 			m.intake.add(m.Now, float64(piece.Size))

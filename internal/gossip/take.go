@@ -28,6 +28,7 @@ func (m *Machine) take(from *Peer, envelope Envelope, queue time.Duration, piece
 	if h == nil {
 		return false
 	}
+	m.notePiece(&piece)
 	if piece.Parts > 1 && piece.Part == 0 {
 		m.largest.raise(m.Now, float64(piece.Size*piece.Parts))
 	}

@@ -88,3 +88,24 @@ func TestDepotsThatLookForHubsSpareAThinLink(t *testing.T) {
 	text, options := fleet.Firm(2)
 	expectLate(t, "Some fleets get late deliveries although they have room", parse(t, text), options, 4200)
 }
+
+// The cores have far more depots than hubs for neighbors. Pieces that suited the depots' uplinks would take more time than the hubs have.
+func TestHubsAtThePeakGetPiecesThatTheyCanAfford(t *testing.T) {
+	t.Parallel()
+	s := parse(t, `
+name: hubs-at-the-peak
+seed: 1
+warmup: 8s
+duration: 5s
+regions: {home: {cores: 3, receivers: 152}}
+links: [{between: [home, home], rtt: 2ms}]
+nodes:
+  - {who: {role: core}, up_mbit: 2000, down_mbit: 2000}
+  - {who: {role: receiver}, up_mbit: 20, down_mbit: 200, delay: 3ms, dialable: false}
+  - {who: {role: receiver, count: 2}, up_mbit: 10000, down_mbit: 10000, delay: 0ms, dialable: true}
+load: {clients: 4, commands: dispatch, rate: [{at: 0s, per_s: 400}, {at: 1ms, per_s: 40000, ramp: 3s}]}
+`)
+	if r := run(t, s, fleet.Options{FailFast: true}); len(r.Violations) > 0 || r.Delivery.P99 > 100 {
+		t.Error(r)
+	}
+}
