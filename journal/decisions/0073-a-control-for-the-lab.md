@@ -33,3 +33,8 @@ hundreds of such shares. A later entry takes its nodes out before lines are fill
 
 `detail.first_late` includes the warm-up. In coreless-region.yaml the first violation is at 0.1 s, and the first late delivery is
 of a command from 9.6 s earlier, 0.4 s after the load began.
+
+## Compression
+
+The lines of fleet-broadband.yaml carry only the compressed stream, so the control could not run it. Its sequencer now packs each block with the product's codec, unless it looks random, and every node unpacks
+after it has passed the block on. The trees are laid for the compressed rate. Dispatch commands leave 0.244 on the wire. Clients still send plain commands to the one sequencer, so its links must carry those.

@@ -158,6 +158,20 @@ events:
 	}
 }
 
+func TestTheControlCompressesWhatShrinks(t *testing.T) {
+	processtest.Parallel(t, processtest.LargeCluster)
+	for commands, shrinks := range map[string]bool{"commands: dispatch": true, "sizes: [{bytes: 1000}]": false} {
+		cfg := configure(t, "duration: 2s\nload: {clients: 2, "+commands+", rate: [{per_s: 1000}]}")
+		cfg.Control = true
+		if _, err := Run(t.Context(), cfg); err != nil {
+			t.Fatal(err)
+		}
+		if r := judge(t, cfg, cfg.Out); r.WireRatio == 0 || (r.WireRatio < 0.5) != shrinks {
+			t.Errorf("with %s, %.2f of the bytes are on the wire", commands, r.WireRatio)
+		}
+	}
+}
+
 func TestCommandsThatAreTooLargeCountAsRefused(t *testing.T) {
 	processtest.Parallel(t, processtest.LargeCluster)
 	cfg := configure(t, "duration: 1s\nload: {clients: 1, sizes: [{bytes: 9, share: 4}, {bytes: 1048577, share: 1}], rate: [{per_s: 50}]}")

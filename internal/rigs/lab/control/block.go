@@ -9,17 +9,20 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/internal/stream/compress"
 )
 
 // A block is one frame. Integers are little endian.
 //
-//	block:    signature | number u64 | first index u64 | commands
+//	block:    signature | number u64 | first index u64 | packed u8 | commands, compressed if packed is 1
 //	commands: (length u32 | bytes)...
 const (
 	numberAt   = ed25519.SignatureSize
 	firstAt    = numberAt + 8
-	commandsAt = firstAt + 8
+	packedAt   = firstAt + 8
+	commandsAt = packedAt + 1
 )
 
 // key signs the blocks. It need not be secret: only the cost of the check matters.
@@ -51,6 +54,35 @@ func (b *block) release() {
 
 func (b *block) lane() int     { return int(binary.LittleEndian.Uint64(b.bytes[numberAt:]) % Lanes) }
 func (b *block) first() uint64 { return binary.LittleEndian.Uint64(b.bytes[firstAt:]) }
+
+// packer compresses blocks, as the product's cores do.
+type packer struct {
+	compress.Compressor
+	row []byte
+}
+
+// pack compresses a block's commands in place, if that pays.
+func (p *packer) pack(b *block) {
+	b.bytes[packedAt] = 0
+	commands := b.bytes[commandsAt:]
+	if compress.LooksRandom(commands) {
+		return
+	}
+	p.row = p.Append(p.row[:0], commands, compress.Tight)
+	if compress.Pays(len(commands), len(p.row)) {
+		b.bytes[packedAt] = 1
+		b.bytes = append(b.bytes[:commandsAt], p.row...)
+	}
+}
+
+// commands returns them as the clients sent them, in room if they were packed.
+func (b *block) commands(room *[]byte) (_ []byte, err error) {
+	if b.bytes[packedAt] == 0 {
+		return b.bytes[commandsAt:], nil
+	}
+	*room, err = compress.Decompress((*room)[:0], b.bytes[commandsAt:], blockBytes+transport.MaxFrameBytes)
+	return *room, err
+}
 
 func (b *block) seal(number, first uint64) {
 	binary.LittleEndian.PutUint64(b.bytes[numberAt:], number)

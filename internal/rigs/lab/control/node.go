@@ -42,8 +42,8 @@ type Application interface {
 
 // Node is a core or a receiver of a control run.
 type Node struct {
-	// BytesIn and BytesDelivered count whole blocks. Reached is the last index
-	// that was delivered, and Undialed the children that have yet to answer.
+	// BytesIn and BytesDelivered count whole blocks, as they travel. Reached is the last
+	// index that was delivered, and Undialed the children that have yet to answer.
 	BytesIn, BytesDelivered, Reached atomic.Uint64
 	Undialed                         atomic.Int64
 
@@ -165,10 +165,16 @@ func (n *Node) feed(ctx context.Context, address string, queue <-chan *block) {
 }
 
 func (n *Node) deliver(own [Lanes]chan *block, application Application) {
+	var room []byte
 	for lane := 0; ; lane = (lane + 1) % Lanes {
 		b := <-own[lane]
+		commands, err := b.commands(&room)
+		if err != nil {
+			n.failed <- fmt.Errorf("the block from index %d: %w", b.first(), err)
+			return
+		}
 		index := b.first()
-		for data := range eachCommand(b.bytes[commandsAt:]) {
+		for data := range eachCommand(commands) {
 			if application != nil {
 				application.Deliver(index, data)
 			}

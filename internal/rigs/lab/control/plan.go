@@ -1,10 +1,10 @@
 // Package control is what the lab runs in place of the product, to measure what the
 // machines and the links allow: fixed trees with no protocol.
 //
-// One core gives the commands their order, alone and without a disk, and signs
-// blocks. Each node hashes a block, checks its signature and writes it to its
-// children over TLS. A parent waits for no child. But nothing is measured, repaired
-// or moved, so a slow relay delays those below it, and no node may fail.
+// One core gives the commands their order, alone and without a disk, and compresses
+// and signs blocks. Each node hashes a block, checks its signature, writes it to its
+// children over TLS, and decompresses it. A parent waits for no child. But nothing
+// is measured, repaired or moved, so a slow relay delays those below it, and no node may fail.
 package control
 
 import (
@@ -51,7 +51,7 @@ func NewPlan(s *scenario.Scenario) Plan {
 			receivers[m.Region] = append(receivers[m.Region], m.ID)
 		}
 	}
-	laneMbit := max(s.Load.PeakRate()*s.Load.MeanBytes()*8/1e6, 1e-3) / Lanes
+	laneMbit := max(peakStreamRate(s.Load)*8/1e6, 1e-3) / Lanes
 	room := func(id scenario.ID) int { return int(uplinkShare * upMbit(world, id) / laneMbit) }
 	for region := range s.Regions {
 		slices.SortStableFunc(receivers[region], func(a, b scenario.ID) int { return cmp.Compare(room(b), room(a)) })
@@ -63,6 +63,15 @@ func NewPlan(s *scenario.Scenario) Plan {
 		}
 	}
 	return plan
+}
+
+// peakStreamRate returns the most bytes a second that the load leaves after compression, or a little more.
+func peakStreamRate(l scenario.Load) float64 {
+	share := 0.0
+	for _, step := range l.Rate {
+		share = max(share, l.CompressedShareAt(step.At))
+	}
+	return l.PeakRate() * l.MeanBytes() * share
 }
 
 // upMbit returns a node's uplink, with an even part of one that it shares.

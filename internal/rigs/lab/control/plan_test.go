@@ -46,12 +46,17 @@ func TestEveryNodeGetsEachLaneOnce(t *testing.T) {
 }
 
 func TestTheFullSizeFitsItsUplinksEvenly(t *testing.T) {
-	s, plan, feeds := planOf(t, "fleet-storm.yaml")
+	for file, streamMbit := range map[string]float64{"fleet-storm.yaml": 328, "fleet-broadband.yaml": 80} {
+		t.Run(file, func(t *testing.T) { checkFit(t, file, streamMbit/control.Lanes) })
+	}
+}
+
+func checkFit(t *testing.T, file string, laneMbit float64) {
+	s, plan, feeds := planOf(t, file)
 	world := scenario.NewWorld(s)
 	for _, change := range world.Lines(scenario.View{}) {
 		world.Apply(change)
 	}
-	const laneMbit = 328.0 / control.Lanes
 	for id, lanes := range plan {
 		children := len(slices.Concat(lanes[:]...))
 		if float64(children)*laneMbit > world.Line(scenario.ID(id)).UpMbit || id >= s.Regions.Cores() && children > 6 {

@@ -40,6 +40,7 @@ func (n *Node) sequence() {
 		first uint64
 	}
 	var answers []answer
+	var packer packer
 	for number, next := uint64(0), uint64(1); ; number++ {
 		b, first := newBlock(), next
 		b.resize(commandsAt)
@@ -59,6 +60,7 @@ func (n *Node) sequence() {
 				in.release()
 			}
 		}
+		packer.pack(b)
 		b.seal(number, first)
 		n.pass(b)
 		for _, a := range answers {
