@@ -176,27 +176,54 @@ func TestACloneThatIsMountedUnderAFollowerReleasesNoCommands(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, objects := newCluster(t, 1), new(archivetest.Store)
 		c.must(c.mountCloneUnderFollower(objects))
-		if problem := c.cores[0].Status().GetAgreement().GetArchives()[0].GetProblem(); !strings.Contains(problem, "--replace") {
-			t.Errorf("status has the problem %q", problem)
-		}
-		writer := c.archiver(objects)
-		writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history", Name: "main", Replace: true}
-		_, err := writer.Once(c.ctx)
-		c.must(err)
-		time.Sleep(10 * time.Second)
-		if c.wrongExpiry() == nil {
-			t.Error("the operator's word releases nothing")
-		}
-		c.checkArchive(objects, 1)
+		c.checkOnlyReplaceReleases(objects)
 	})
 }
 
+func (c *cluster) checkOnlyReplaceReleases(objects *archivetest.Store) {
+	if problem := c.cores[0].Status().GetAgreement().GetArchives()[0].GetProblem(); !strings.Contains(problem, "--replace") {
+		c.t.Errorf("status has the problem %q", problem)
+	}
+	writer := c.archiver(objects)
+	writer.Registry = &remote.Registry{Cluster: c.remoteAs(identity.Operator), Location: "s3://history", Name: "main", Replace: true}
+	_, err := writer.Once(c.ctx)
+	c.must(err)
+	time.Sleep(10 * time.Second)
+	if c.wrongExpiry() == nil {
+		c.t.Error("the operator's word releases nothing")
+	}
+	c.checkArchive(objects, 1)
+}
+
 func TestACloneThatIsMountedUnderAFollowerReleasesNoCommandsBeforeFinalize(t *testing.T) {
-	var failure error
 	virtual.Test(t, func(t *testing.T) {
-		failure = newCoreIn(t, stream.Format6).mountCloneUnderFollower(new(archivetest.Store))
+		c, objects := newCoreIn(t, stream.Format6), new(archivetest.Store)
+		c.must(c.mountCloneUnderFollower(objects))
+		c.checkOnlyReplaceReleases(objects)
 	})
-	knownbug.Always(t, cloneIssue, failure)
+}
+
+// The follower's runs make the clone as new as the last report, and the next writer has no token of its own.
+func TestACloneReleasesNoCommandsAfterTheFollowerThatItWasMountedUnderHasEnded(t *testing.T) {
+	for _, lives := range []time.Duration{0, time.Second, time.Minute} {
+		t.Run(lives.String(), func(t *testing.T) {
+			virtual.Test(t, func(t *testing.T) {
+				c, objects := newCoreIn(t, stream.Format6), new(archivetest.Store)
+				stop := c.follow(c.archiver(objects))
+				time.Sleep(5 * time.Second)
+				cloned := objects.Objects()
+				c.submitApart(c.dial(), 2)
+				time.Sleep(20 * time.Second)
+				objects.SetObjects(cloned)
+				c.submitApart(c.dial(), 4)
+				time.Sleep(lives)
+				stop()
+				c.followAside(objects, make(chan error, 1))
+				c.outliveRetention()
+				c.must(c.wrongExpiry())
+			})
+		})
+	}
 }
 
 func TestACloneOfAnIdleFollowersArchiveReleasesNoCommandsBeforeFinalize(t *testing.T) {

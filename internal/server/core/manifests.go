@@ -3,7 +3,6 @@ package core
 // The core's part in signed histories. paxos/founding.go and paxos/history.go have the rules.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -59,9 +58,7 @@ func (c *Core) Offer() record.Offer {
 	defer c.mu.Unlock()
 	offer := c.machine.Offer(stream.TimeOf(c.config.Clock()))
 	offer.Name, offer.Address = c.node.Name(), c.node.Address()
-	for place, seat := range c.currentSeats().Seats {
-		offer.Cores[place].Address = cmp.Or(offer.Cores[place].Address, seat.Address)
-	}
+	c.currentSeats().Complete(&offer)
 	return offer
 }
 

@@ -3,6 +3,7 @@ package steward
 // The list of cores as the rest of the server sees it. paxos/members.go has its rules.
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater.example/tidewater/internal/consensus/metadata"
@@ -55,6 +56,13 @@ func (s *Seats) Addresses(keep func(record.Core, metadata.Seat) bool) (all []str
 		}
 	}
 	return all
+}
+
+// Complete gives an offer the addresses that only the configuration has.
+func (s *Seats) Complete(offer *record.Offer) {
+	for place, seat := range s.Seats {
+		offer.Cores[place].Address = cmp.Or(offer.Cores[place].Address, seat.Address)
+	}
 }
 
 // Public returns the addresses that receivers and clients should learn, if the log has any.

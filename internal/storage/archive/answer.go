@@ -24,8 +24,9 @@ type Finding struct {
 // Reach returns the first of a source's indexes that a store lacks, but looks no further than lastIndex. It fails unless
 // the store holds the archive with an id, or a copy. It is for a check by hand, and licenses nothing.
 func Reach(ctx context.Context, store Store, id string, source Source, lastIndex uint64) (nextIndex uint64, _ error) {
-	found, err := (&Writer{Store: store, Source: source, id: id}).find(ctx, lastIndex)
-	return found.NextIndex, err
+	w := &Writer{Store: store, Source: source, id: id}
+	found, err := w.find(ctx, lastIndex)
+	return found.NextIndex, cmp.Or(err, w.checkUnmarked(ctx))
 }
 
 // answer lets the cores delete what they wish to, as far as the store has that.

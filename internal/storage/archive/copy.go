@@ -76,6 +76,9 @@ func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, 
 			if err := checkSequel(at, last, p); err != nil {
 				return err
 			}
+			if err := s.markIfOutdated(ctx); err != nil {
+				return err
+			}
 			if err := put(ctx, s.store, s.run(branchOf(p.last), p.name), p.object); err != nil {
 				return fmt.Errorf("cannot store %v in %s: %w", Gap{at, p.name.end}, s.store, err)
 			}

@@ -6,6 +6,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -42,7 +43,7 @@ func (w *Writer) AnswerFor(ctx context.Context, id string, q metadata.Question) 
 		return fmt.Errorf("%s may be a copy: this machine and these credentials have never registered it", w.Store)
 	}
 	found, err := w.find(ctx, q.LastIndex)
-	if err != nil {
+	if err := errors.Join(err, w.checkUnmarked(ctx)); err != nil {
 		return err
 	}
 	return w.Registry.Confirm(ctx, q, found)

@@ -92,7 +92,7 @@ type lastPass struct {
 }
 
 // passToken makes all other copies of the archive outdated, unless this one is. It does nothing if the writer's last
-// exchange is younger than maxAge, or if the cluster has no token for the archive.
+// exchange is younger than maxAge, or if the archive is not registered.
 func (s *session) passToken(ctx context.Context, maxAge time.Duration) error {
 	if s.Registry == nil {
 		return nil
@@ -118,12 +118,21 @@ func (s *session) passToken(ctx context.Context, maxAge time.Duration) error {
 
 func (s *session) tryToPassToken(ctx context.Context) error {
 	standing, err := s.Registry.Standing(ctx, s.id)
-	if err != nil || !standing.HasToken {
+	if err != nil {
 		return err
+	}
+	if !standing.HasToken {
+		return s.passOwnToken(ctx, standing)
 	}
 	if err := s.checkID(ctx); err != nil {
 		return err
 	}
+	if standing.Token == "" {
+		if err := s.checkOwnToken(ctx, standing); err != nil {
+			return err
+		}
+	}
+	s.own.Store(nil)
 	stored, err := s.checkToken(ctx, s.id, standing)
 	if err != nil {
 		return err
@@ -152,12 +161,16 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 		return err
 	}
 	s.pass.token = next
-	for _, old := range stored {
+	s.deleteTokens(ctx, stored)
+	return nil
+}
+
+func (s *session) deleteTokens(ctx context.Context, tokens []token) {
+	for _, old := range tokens {
 		if s.store.Delete(ctx, old.object()) != nil {
-			break // Those that stay do no harm, and the next exchange tries again.
+			return // Those that stay do no harm, and the next exchange tries again.
 		}
 	}
-	return nil
 }
 
 // refuseIfOutdated is for a writer that has yet to store anything.

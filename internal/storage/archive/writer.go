@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,6 +61,8 @@ type Writer struct {
 	// answeredAt is when it last owed the cores no answer.
 	answeredAt time.Time
 	pass       lastPass
+	// own is the last token that it has passed by itself, until the log names one.
+	own atomic.Pointer[token]
 	claim
 }
 

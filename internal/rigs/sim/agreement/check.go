@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater.example/tidewater/internal/consensus/metadata"
@@ -153,12 +154,25 @@ func (k *checker) accept(c record.Core, a record.Accept) {
 	if seen && a.Ballot.Round == math.MaxUint64 { // known to be decided; allowRenaming judges a later branch
 		first.Branch = max(first.Branch, a.Value.Branch)
 		k.proposals[name] = first
+		if first.Branch <= k.branchBefore(a.Slot) { // It opens no branch, so a lower number means the same.
+			a.Value.Branch = first.Branch
+		}
 	}
 	if !seen {
 		k.proposals[name] = a.Value
 	} else if !first.Equal(a.Value) {
 		k.w.fail(OneOrder, "core %d accepts %+v, and another accepted %+v there", c, a, first)
 	}
+}
+
+// branchBefore returns the branch of the last block that ends before a slot.
+func (k *checker) branchBefore(slot uint64) uint64 {
+	for _, b := range slices.Backward(k.blocks) {
+		if b.LastSlot < slot {
+			return b.Branch.Number
+		}
+	}
+	return 0
 }
 
 func (k *checker) outcome(c record.Core, o sequencer.Outcome) {

@@ -32,6 +32,8 @@ type disk struct {
 	trustedAt time.Duration
 	// spoiled is whether a fault has ever damaged one of its files.
 	spoiled bool
+	// copiedDamage says that it began as a copy of such a disk.
+	copiedDamage bool
 	// unmended keeps it bad while it may have damage that the core has yet to find or to repair.
 	unmended bool
 	// low counts the faults that leave it no room but for votes.

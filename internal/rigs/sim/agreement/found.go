@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater.example/tidewater/internal/consensus/record"
+	"tidewater.example/tidewater/internal/server/steward"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -37,6 +38,7 @@ func (w *world) foundOnce() {
 		if p := c.process; p != nil && p.pauses == 0 && !c.gone {
 			offer := p.node.Offer(stream.TimeOf(w.drawnAt))
 			offer.Name = w.list().Seats[c.id].Name
+			steward.SeatsOf(p.node, p.configured()).Complete(&offer)
 			offers, met = append(offers, offer), append(met, p)
 		}
 	}

@@ -175,7 +175,7 @@ func (p *process) unpark(wanted paxos.Unpark) {
 			parked, err := p.log.ReadParked(wanted.Branch, wanted.Slot)
 			if err == nil {
 				p.w.result.Unparked++
-			} else if wanted.Slot > p.log.Last().LastSlot && !p.disk.spoiled {
+			} else if wanted.Slot > p.log.Last().LastSlot && !p.disk.spoiled && !p.disk.copiedDamage {
 				p.w.fail(Durable, "core %d: %v", p.id, err)
 			}
 			p.node.Unparked(p.now(), parked)

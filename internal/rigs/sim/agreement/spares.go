@@ -46,6 +46,7 @@ func (w *world) replaceSome() {
 		if w.chance(0.3) {
 			spare.disk.fs.Replace(dataDir, former.disk.fs.Snapshot(dataDir))
 			spare.disk.mayLack = former.disk.mayLack || former.disk.spoiled
+			spare.disk.copiedDamage = former.disk.copiedDamage || former.disk.spoiled
 		}
 		if w.chance(0.5) {
 			w.takeDown(former, w.chance(0.5), w.lasting())
