@@ -88,7 +88,7 @@ const (
 	// An attempt of this call came ahead of an earlier number, and was dropped. Index is
 	// the number that was next then.
 	Verdict_VERDICT_EARLY Verdict = 3
-	// The numbers are used, by commands whose indexes and bytes are no longer known.
+	// The numbers are used, by commands whose indexes and bytes are no longer known. A group may have been rejected.
 	Verdict_VERDICT_EXPIRED Verdict = 4
 	// The cores do not know the client. An earlier attempt may have been committed.
 	Verdict_VERDICT_FORGOTTEN Verdict = 5
@@ -101,9 +101,11 @@ const (
 	Verdict_VERDICT_WITHDRAWN Verdict = 8
 	// A later process has opened the session. An earlier attempt may have been committed.
 	Verdict_VERDICT_SUPERSEDED Verdict = 9
-	// The credentials of this call do not allow the key of first_seq. This attempt at it, and at the
-	// rest of its request, was refused before it was logged.
+	// The credentials of this call do not allow the key of first_seq, or a key of the group that begins there.
+	// This attempt at it, and at the rest of its request, was refused before it was logged.
 	Verdict_VERDICT_FORBIDDEN Verdict = 10
+	// The group's condition has failed. Its numbers are used, and later commands go on.
+	Verdict_VERDICT_REJECTED Verdict = 11
 )
 
 // Enum value maps for Verdict.
@@ -120,6 +122,7 @@ var (
 		8:  "VERDICT_WITHDRAWN",
 		9:  "VERDICT_SUPERSEDED",
 		10: "VERDICT_FORBIDDEN",
+		11: "VERDICT_REJECTED",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
@@ -133,6 +136,7 @@ var (
 		"VERDICT_WITHDRAWN":   8,
 		"VERDICT_SUPERSEDED":  9,
 		"VERDICT_FORBIDDEN":   10,
+		"VERDICT_REJECTED":    11,
 	}
 )
 
@@ -414,7 +418,8 @@ type OpenResponse struct {
 	Client uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
 	// Goes with each command of this process.
 	Turn uint64 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
-	// All numbers up to this one are committed, and no earlier process can commit another. It is always set.
+	// All numbers up to this one are used, by commits or by rejected groups, and no earlier process can use another.
+	// It is always set.
 	LastSeq       *uint64 `protobuf:"varint,3,opt,name=last_seq,json=lastSeq,proto3,oneof" json:"last_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -696,13 +701,14 @@ func (x *SubmitResponse) GetSeq() uint64 {
 
 type SubmitGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 128, of 1 MiB in all.
+	// 1 to 128, of 1 MiB in all. No key may start with "tidewater/".
 	Commands []*KeyedCommand `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// As in SubmitRequest. The group uses one number for each command, from seq on, also if it is rejected.
 	Client uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
 	Seq    uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	Turn   uint64 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
 	// If set, the group is rejected if a command since then has one of its keys, or one of check.
+	// It needs an epoch, unless it is the stream's beginning.
 	UnchangedSince *Position `protobuf:"bytes,5,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"`
 	// Further keys for unchanged_since. With the group's own there may be 128.
 	Check         []string `protobuf:"bytes,6,rep,name=check,proto3" json:"check,omitempty"`
@@ -841,7 +847,7 @@ type SubmitGroupResponse struct {
 	//	*SubmitGroupResponse_Index
 	//	*SubmitGroupResponse_Rejected
 	Verdict isSubmitGroupResponse_Verdict `protobuf_oneof:"verdict"`
-	// The first command's name, as receivers see it.
+	// The first command's name, as receivers see it. A rejected group that came without one may get none.
 	Client        uint64 `protobuf:"varint,2,opt,name=client,proto3" json:"client,omitempty"`
 	Seq           uint64 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -994,7 +1000,7 @@ type PipelineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whose commands these are. It and turn stay the same for the whole call.
 	Client uint64 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
-	// The sequence number of commands[0]; the others count up from it. A client
+	// The sequence number of the first command; the others count up from it. A client
 	// keeps at most 8,192 commands unanswered.
 	FirstSeq uint64   `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
 	Commands [][]byte `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -1016,6 +1022,9 @@ type PipelineRequest struct {
 	Keys []string `protobuf:"bytes,13,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Asks for receiving, from now on. Only the protocol tidewater-submit/1 has that.
 	TellReceiving bool `protobuf:"varint,14,opt,name=tell_receiving,json=tellReceiving,proto3" json:"tell_receiving,omitempty"`
+	// They follow commands, with the next numbers. Their own client, seq and turn stay 0. Send none unless
+	// this call's latest response has takes_groups. A request has at most 8,192 keys of check in all.
+	Groups        []*SubmitGroupRequest `protobuf:"bytes,15,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1136,13 @@ func (x *PipelineRequest) GetTellReceiving() bool {
 	return false
 }
 
+func (x *PipelineRequest) GetGroups() []*SubmitGroupRequest {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type PipelineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A command may be answered more than once, or ahead of an earlier one.
@@ -1152,7 +1168,9 @@ type PipelineResponse struct {
 	// The answer to open.
 	Opened *Opened `protobuf:"bytes,12,opt,name=opened,proto3" json:"opened,omitempty"`
 	// A large request has been arriving for a second or more.
-	Receiving     bool `protobuf:"varint,13,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	Receiving bool `protobuf:"varint,13,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	// The core takes groups, as it does once format 7 is in force. It sends a response when that changes.
+	TakesGroups   bool `protobuf:"varint,14,opt,name=takes_groups,json=takesGroups,proto3" json:"takes_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1289,13 @@ func (x *PipelineResponse) GetReceiving() bool {
 	return false
 }
 
+func (x *PipelineResponse) GetTakesGroups() bool {
+	if x != nil {
+		return x.TakesGroups
+	}
+	return false
+}
+
 type Opened struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// COMMITTED if it was granted. SUPERSEDED: ask again, to replace the turn in session. FORGOTTEN: the
@@ -1343,14 +1368,16 @@ func (x *Opened) GetSum() uint64 {
 	return 0
 }
 
-// Answer is the verdict on count commands, from first_seq on.
+// Answer is the verdict on count commands, from first_seq on. It covers a group whole or not at all.
 type Answer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verdict  Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=tidewater.v1.Verdict" json:"verdict,omitempty"`
 	FirstSeq uint64                 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
 	Count    uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// See the verdict.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// With VERDICT_REJECTED.
+	Rejected      *Rejected `protobuf:"bytes,7,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1438,13 @@ func (x *Answer) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *Answer) GetRejected() *Rejected {
+	if x != nil {
+		return x.Rejected
+	}
+	return nil
 }
 
 type ListSessionsResponse_Session struct {
@@ -1529,7 +1563,7 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\averdict\"c\n" +
 	"\bRejected\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.tidewater.v1.RejectReasonR\x06reason\x12#\n" +
-	"\rchanged_index\x18\x02 \x01(\x04R\fchangedIndex\"\xd6\x02\n" +
+	"\rchanged_index\x18\x02 \x01(\x04R\fchangedIndex\"\x90\x03\n" +
 	"\x0fPipelineRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x1a\n" +
@@ -1542,8 +1576,9 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\facknowledged\x18\v \x01(\x04R\facknowledged\x12-\n" +
 	"\x04open\x18\f \x01(\v2\x19.tidewater.v1.OpenRequestR\x04open\x12\x12\n" +
 	"\x04keys\x18\r \x03(\tR\x04keys\x12%\n" +
-	"\x0etell_receiving\x18\x0e \x01(\bR\rtellReceivingJ\x04\b\a\x10\n" +
-	"\"\x9d\x03\n" +
+	"\x0etell_receiving\x18\x0e \x01(\bR\rtellReceiving\x128\n" +
+	"\x06groups\x18\x0f \x03(\v2 .tidewater.v1.SubmitGroupRequestR\x06groupsJ\x04\b\a\x10\n" +
+	"\"\xc0\x03\n" +
 	"\x10PipelineResponse\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.tidewater.v1.AnswerR\aanswers\x12\x1e\n" +
 	"\n" +
@@ -1559,23 +1594,25 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x0ebacklog_micros\x18\t \x01(\x04R\rbacklogMicros\x12\x14\n" +
 	"\x05cores\x18\v \x03(\tR\x05cores\x12,\n" +
 	"\x06opened\x18\f \x01(\v2\x14.tidewater.v1.OpenedR\x06opened\x12\x1c\n" +
-	"\treceiving\x18\r \x01(\bR\treceivingJ\x04\b\n" +
+	"\treceiving\x18\r \x01(\bR\treceiving\x12!\n" +
+	"\ftakes_groups\x18\x0e \x01(\bR\vtakesGroupsJ\x04\b\n" +
 	"\x10\v\"\x9d\x01\n" +
 	"\x06Opened\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x124\n" +
 	"\asession\x18\x03 \x01(\v2\x1a.tidewater.v1.OpenResponseR\asession\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\x8e\x01\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xc2\x01\n" +
 	"\x06Answer\x12/\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x15.tidewater.v1.VerdictR\averdict\x12\x1b\n" +
 	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05indexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a*\x84\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x122\n" +
+	"\brejected\x18\a \x01(\v2\x16.tidewater.v1.RejectedR\brejectedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a*\x84\x01\n" +
 	"\fRejectReason\x12\x1d\n" +
 	"\x19REJECT_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REJECT_REASON_CHANGED\x10\x01\x12\x19\n" +
 	"\x15REJECT_REASON_TOO_OLD\x10\x02\x12\x1f\n" +
-	"\x1bREJECT_REASON_OTHER_HISTORY\x10\x03*\xfe\x01\n" +
+	"\x1bREJECT_REASON_OTHER_HISTORY\x10\x03*\x94\x02\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_COMMITTED\x10\x01\x12\x13\n" +
@@ -1588,7 +1625,8 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x11VERDICT_WITHDRAWN\x10\b\x12\x16\n" +
 	"\x12VERDICT_SUPERSEDED\x10\t\x12\x15\n" +
 	"\x11VERDICT_FORBIDDEN\x10\n" +
-	"*m\n" +
+	"\x12\x14\n" +
+	"\x10VERDICT_REJECTED\x10\v*m\n" +
 	"\tCoreState\x12\x1a\n" +
 	"\x16CORE_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CORE_STATE_SERVING\x10\x01\x12\x13\n" +
@@ -1648,31 +1686,33 @@ var file_tidewater_v1_submit_proto_depIdxs = []int32{
 	15, // 3: tidewater.v1.SubmitGroupResponse.rejected:type_name -> tidewater.v1.Rejected
 	0,  // 4: tidewater.v1.Rejected.reason:type_name -> tidewater.v1.RejectReason
 	6,  // 5: tidewater.v1.PipelineRequest.open:type_name -> tidewater.v1.OpenRequest
-	19, // 6: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
-	2,  // 7: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
-	18, // 8: tidewater.v1.PipelineResponse.opened:type_name -> tidewater.v1.Opened
-	1,  // 9: tidewater.v1.Opened.verdict:type_name -> tidewater.v1.Verdict
-	7,  // 10: tidewater.v1.Opened.session:type_name -> tidewater.v1.OpenResponse
-	1,  // 11: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
-	4,  // 12: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
-	6,  // 13: tidewater.v1.SubmitService.Prepare:input_type -> tidewater.v1.OpenRequest
-	6,  // 14: tidewater.v1.SubmitService.Open:input_type -> tidewater.v1.OpenRequest
-	8,  // 15: tidewater.v1.SubmitService.ListSessions:input_type -> tidewater.v1.ListSessionsRequest
-	10, // 16: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
-	12, // 17: tidewater.v1.SubmitService.SubmitGroup:input_type -> tidewater.v1.SubmitGroupRequest
-	16, // 18: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
-	5,  // 19: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
-	6,  // 20: tidewater.v1.SubmitService.Prepare:output_type -> tidewater.v1.OpenRequest
-	7,  // 21: tidewater.v1.SubmitService.Open:output_type -> tidewater.v1.OpenResponse
-	9,  // 22: tidewater.v1.SubmitService.ListSessions:output_type -> tidewater.v1.ListSessionsResponse
-	11, // 23: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
-	14, // 24: tidewater.v1.SubmitService.SubmitGroup:output_type -> tidewater.v1.SubmitGroupResponse
-	17, // 25: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 6: tidewater.v1.PipelineRequest.groups:type_name -> tidewater.v1.SubmitGroupRequest
+	19, // 7: tidewater.v1.PipelineResponse.answers:type_name -> tidewater.v1.Answer
+	2,  // 8: tidewater.v1.PipelineResponse.state:type_name -> tidewater.v1.CoreState
+	18, // 9: tidewater.v1.PipelineResponse.opened:type_name -> tidewater.v1.Opened
+	1,  // 10: tidewater.v1.Opened.verdict:type_name -> tidewater.v1.Verdict
+	7,  // 11: tidewater.v1.Opened.session:type_name -> tidewater.v1.OpenResponse
+	1,  // 12: tidewater.v1.Answer.verdict:type_name -> tidewater.v1.Verdict
+	15, // 13: tidewater.v1.Answer.rejected:type_name -> tidewater.v1.Rejected
+	4,  // 14: tidewater.v1.SubmitService.Register:input_type -> tidewater.v1.RegisterRequest
+	6,  // 15: tidewater.v1.SubmitService.Prepare:input_type -> tidewater.v1.OpenRequest
+	6,  // 16: tidewater.v1.SubmitService.Open:input_type -> tidewater.v1.OpenRequest
+	8,  // 17: tidewater.v1.SubmitService.ListSessions:input_type -> tidewater.v1.ListSessionsRequest
+	10, // 18: tidewater.v1.SubmitService.Submit:input_type -> tidewater.v1.SubmitRequest
+	12, // 19: tidewater.v1.SubmitService.SubmitGroup:input_type -> tidewater.v1.SubmitGroupRequest
+	16, // 20: tidewater.v1.SubmitService.Pipeline:input_type -> tidewater.v1.PipelineRequest
+	5,  // 21: tidewater.v1.SubmitService.Register:output_type -> tidewater.v1.RegisterResponse
+	6,  // 22: tidewater.v1.SubmitService.Prepare:output_type -> tidewater.v1.OpenRequest
+	7,  // 23: tidewater.v1.SubmitService.Open:output_type -> tidewater.v1.OpenResponse
+	9,  // 24: tidewater.v1.SubmitService.ListSessions:output_type -> tidewater.v1.ListSessionsResponse
+	11, // 25: tidewater.v1.SubmitService.Submit:output_type -> tidewater.v1.SubmitResponse
+	14, // 26: tidewater.v1.SubmitService.SubmitGroup:output_type -> tidewater.v1.SubmitGroupResponse
+	17, // 27: tidewater.v1.SubmitService.Pipeline:output_type -> tidewater.v1.PipelineResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_submit_proto_init() }

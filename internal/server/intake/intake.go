@@ -12,6 +12,7 @@ import (
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/wake"
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -44,6 +45,8 @@ type Core struct {
 	Sessions func(owner sequencer.Holder) []sequencer.Session
 	// ReadBlock is the log's, and starts a repair if it meets damage. It returns ErrComing while that may succeed.
 	ReadBlock func(number uint64) (stream.Block, error)
+	// ReadIndex tells where the cluster's history ends.
+	ReadIndex current.ReadFunc
 }
 
 // Intake stands between a core and its clients.
@@ -59,6 +62,7 @@ type Intake struct {
 	mu        sync.Mutex // guards all below, and the fields of every caller and holder
 	state     State
 	lastIndex uint64
+	applied   applied
 	// clientFloor is below the ids that are asked for now.
 	clientFloor stream.ClientID
 	// cores is what clients are told, and coresCount how often it has changed.
@@ -182,6 +186,7 @@ func (in *Intake) SetState(state State) {
 	if !news {
 		return // the new reason goes out with the next response
 	}
+	in.applied.announce()
 	for s := range in.callers {
 		s.response()
 		if state.refuses() {

@@ -58,7 +58,7 @@ type SubmitServiceClient interface {
 	// Prepare changes nothing. It returns its request with replaces set, to be given to Open.
 	Prepare(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error)
 	// Open takes over a session: a client with a name, which outlives its processes. It shuts out
-	// every earlier process, and tells the last number that is committed. After an error
+	// every earlier process, and tells the last number that is used. After an error
 	// of either call begin again with Prepare, except after these:
 	//
 	//	NOT_FOUND            the session is not as the caller last saw it, as after a restore;
@@ -87,7 +87,15 @@ type SubmitServiceClient interface {
 	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
 	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
-	// SubmitGroup commits some commands under consecutive indexes, or none. Its errors are those of Submit.
+	// SubmitGroup commits some commands under consecutive indexes, or none. A group whose condition fails is
+	// rejected, which is an answer and no error. Sent again, a group gets its first verdict.
+	//
+	// The errors are those of Submit, and these also say that this attempt will never be delivered:
+	//
+	//	INVALID_ARGUMENT     past a limit, a key under "tidewater/", or a position without an epoch or with a damaged proof
+	//	UNIMPLEMENTED        the cluster takes no groups until "tidewater finalize" has put format 7 in force
+	//
+	// After OUT_OF_RANGE the group may have been committed or rejected.
 	SubmitGroup(context.Context, *connect.Request[v1.SubmitGroupRequest]) (*connect.Response[v1.SubmitGroupResponse], error)
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After
@@ -204,7 +212,7 @@ type SubmitServiceHandler interface {
 	// Prepare changes nothing. It returns its request with replaces set, to be given to Open.
 	Prepare(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error)
 	// Open takes over a session: a client with a name, which outlives its processes. It shuts out
-	// every earlier process, and tells the last number that is committed. After an error
+	// every earlier process, and tells the last number that is used. After an error
 	// of either call begin again with Prepare, except after these:
 	//
 	//	NOT_FOUND            the session is not as the caller last saw it, as after a restore;
@@ -233,7 +241,15 @@ type SubmitServiceHandler interface {
 	// OUT_OF_RANGE says that the seq was used so long ago that its index and its bytes
 	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
-	// SubmitGroup commits some commands under consecutive indexes, or none. Its errors are those of Submit.
+	// SubmitGroup commits some commands under consecutive indexes, or none. A group whose condition fails is
+	// rejected, which is an answer and no error. Sent again, a group gets its first verdict.
+	//
+	// The errors are those of Submit, and these also say that this attempt will never be delivered:
+	//
+	//	INVALID_ARGUMENT     past a limit, a key under "tidewater/", or a position without an epoch or with a damaged proof
+	//	UNIMPLEMENTED        the cluster takes no groups until "tidewater finalize" has put format 7 in force
+	//
+	// After OUT_OF_RANGE the group may have been committed or rejected.
 	SubmitGroup(context.Context, *connect.Request[v1.SubmitGroupRequest]) (*connect.Response[v1.SubmitGroupResponse], error)
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After
