@@ -24,7 +24,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := devcluster.Config{Dir: c.Dir, Program: program, Receivers: c.Receivers, CoreFlags: c.arguments(), Leases: c.ServeLeases}
+	config := devcluster.Config{Dir: c.Dir, Program: program, Receivers: c.Receivers, CoreFlags: c.arguments(), Leases: c.ServeLeases, Gateways: true}
 	if c.Cores != nil {
 		if config.Cores = *c.Cores; config.Cores == 0 {
 			return errors.New("a cluster has 1, 3, 5 or 7 cores, not 0")

@@ -2,11 +2,9 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"tidewater.example/tidewater/internal/apps/leaseapi"
-	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/receiver"
 )
 
@@ -21,15 +19,11 @@ func (f leaseFlags) leaseServer(config *receiver.Config) (*leaseapi.Server, erro
 	if f.Leases == "" {
 		return nil, nil
 	}
-	credentials, err := identity.Load(f.Leases)
-	if err != nil {
-		return nil, fmt.Errorf("--leases: %w", err)
+	if _, err := loadSubmitter("--leases", f.Leases); err != nil {
+		return nil, err
 	}
-	self, every := credentials.Self(), f.LeasesPublishEvery
-	switch {
-	case self.Role != identity.Client && self.Role != identity.Operator:
-		return nil, fmt.Errorf("--leases: the credentials are those of %s; to submit takes a client's", self)
-	case every <= 0:
+	every := f.LeasesPublishEvery
+	if every <= 0 {
 		return nil, errors.New("--leases-publish-every must be above 0")
 	}
 	server := leaseapi.New(leaseapi.Config{Credentials: f.Leases, Cores: config.Seeds, PublishEvery: every, Logger: config.Node.Logger})

@@ -40,6 +40,7 @@ type receiverCommand struct {
 	DataDir  string `help:"A folder in which to keep revocations across restarts, and recent history for other receivers. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
 	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder that history may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
 	leaseFlags
+	gatewayFlags
 }
 
 func (c *receiverCommand) Run(ctx context.Context) error {
@@ -57,6 +58,9 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 	defer probes.close()
 	full := receiver.Config{Node: config, Seeds: c.Cores, Spool: relay.SpoolConfig{Dir: c.DataDir, Bytes: int64(c.SpoolMiB) << 20}}
 	ctx, full.Ended = context.WithCancelCause(ctx)
+	if _, err := c.submitter(); err != nil {
+		return err
+	}
 	leases, err := c.leaseServer(&full)
 	if err != nil {
 		return err

@@ -44,6 +44,8 @@ type Config struct {
 	CoreFlags []string
 	// Leases has each receiver serve leases.
 	Leases bool
+	// Gateways has each receiver submit for applications, as Client.
+	Gateways bool
 	// Format is the latest that Program reads, if it is of an earlier release.
 	Format stream.Format
 }
@@ -141,6 +143,9 @@ func (c *Cluster) lay(config Config) error {
 			n.Role, n.Name, flags = identity.Receiver, nodeName(identity.Receiver, i-cores), nil
 			if config.Leases {
 				flags = []string{"--leases", CredentialsFile(c.Dir, Client)}
+			}
+			if config.Gateways {
+				flags = append(flags, "--submit-as", CredentialsFile(c.Dir, Client))
 			}
 		}
 		n.DataDir = dataDir(c.Dir, n.Name)

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+
+	"tidewater.example/tidewater/internal/network/identity"
+)
+
+// gatewayFlags give a receiver a client's credentials.
+type gatewayFlags struct {
+	SubmitAs string `help:"Take submits, sessions and await from applications, and pass them on with this client's credentials file." type:"path" placeholder:"FILE" env:"TIDEWATER_SUBMIT_AS"`
+}
+
+// submitter returns the credentials, or nil if there are none.
+func (f gatewayFlags) submitter() (*identity.Credentials, error) {
+	if f.SubmitAs == "" {
+		return nil, nil
+	}
+	return loadSubmitter("--submit-as", f.SubmitAs)
+}
+
+// loadSubmitter loads the file that a flag names, and refuses credentials that may not submit.
+func loadSubmitter(flag, file string) (*identity.Credentials, error) {
+	credentials, err := identity.Load(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	if self := credentials.Self(); self.Role != identity.Client && self.Role != identity.Operator {
+		return nil, fmt.Errorf("%s: the credentials are those of %s; to submit takes a client's", flag, self)
+	}
+	return credentials, nil
+}
