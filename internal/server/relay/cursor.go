@@ -13,7 +13,7 @@ import (
 )
 
 // cursor is one subscription's place. It holds no queue: the subscriber's own
-// goroutine takes each block from the machine, or on a core from the log.
+// goroutine takes each block from the machine or the spool, or on a core from the log.
 type cursor struct {
 	relay *Relay
 	id    gossip.Reader
@@ -32,6 +32,9 @@ type cursor struct {
 	alone    bool
 	appetite subscribe.Appetite
 	inquiry  *inquiry // nil unless it has asked the cores
+	// gossiped says that its last block was not from the spool. recollection is nil unless it reads there.
+	gossiped     bool
+	recollection *recollection
 	// until is the number after a snapshot's last chunk, or 0 in the stream.
 	until uint64
 	// lent is the memory of the block last returned.
@@ -97,8 +100,8 @@ func (c *cursor) Block(ctx context.Context, at subscribe.Position) (*stream.Sign
 	}
 }
 
-// take returns the block at a position, or nil if a signal will follow.
-func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
+// takeGossiped is take from the machine.
+func (c *cursor) takeGossiped(at subscribe.Position) (*stream.Signed, error) {
 	if c.appetite == subscribe.OneHead {
 		if head, asking := c.inquire(at); head != nil || asking {
 			return head, nil
@@ -117,7 +120,7 @@ func (c *cursor) take(at subscribe.Position) (*stream.Signed, error) {
 	return whole.block()
 }
 
-// borrow is the part of take that needs the mutex. Its caller releases the pieces.
+// borrow is the part of takeGossiped that needs the mutex. Its caller releases the pieces.
 func (c *cursor) borrow(at subscribe.Position) (gossip.Block, error) {
 	r := c.relay
 	now := r.lock()
@@ -190,6 +193,7 @@ func (c *cursor) Close() {
 	c.relay.lock()
 	defer c.relay.unlock()
 	c.giveBack()
+	c.forget()
 	c.relay.machine.CloseReader(c.id)
 	delete(c.relay.cursors, c.id)
 	c.relay.removeSkipper(c)

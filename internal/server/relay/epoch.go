@@ -134,6 +134,7 @@ func (r *Relay) enterEpoch(now time.Duration, epoch stream.Epoch) {
 			actions{r}.Close(id)
 		}
 		r.retired = r.counters()
+		r.clearSpool()
 		r.machine.Discard()
 		r.newMachine(now)
 	}

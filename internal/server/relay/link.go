@@ -111,6 +111,7 @@ func (r *Relay) receive(id gossip.Conn, l *link, in incoming) error {
 			})
 			piece := hold(f.piece, in.memory)
 			piece.Data.(*held).parcel = in.parcel
+			r.offerToSpool(piece)
 			r.machine.ReceivePiece(now, id, f.envelope, piece, arrivedAt-in.beganAt)
 		}
 	case f.slice != nil:

@@ -72,6 +72,8 @@ type Relay struct {
 	tasks   sync.WaitGroup
 	source  *source      // nil on a receiver
 	spool   *spool.Spool // nil on a core, and without a disk
+	// spoolReads has a place for each of spoolReaders.
+	spoolReads chan struct{}
 	// sockets is how many connections with other nodes the process may have open.
 	sockets int
 	// progress is told how far the stream reaches.

@@ -1,17 +1,19 @@
 package relay
 
-// A receiver's spool holds only pieces that the machine had, all of its epoch and branch. It is
-// cleared whenever the machine starts afresh or drops a signer's pieces.
+// A receiver's spool holds only pieces that the node has taken in, all of one history. It is cleared whenever the
+// machine starts afresh or drops a signer's pieces, and when what an earlier process has left turns out to be of another.
 
 import (
+	"path/filepath"
 	"time"
 
 	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/gossip"
 	"tidewater.example/tidewater/internal/server/relay/spool"
+	"tidewater.example/tidewater/internal/stream"
 )
 
-// SpoolConfig says where a receiver keeps history for its neighbors.
+// SpoolConfig says where a receiver keeps the stream for its neighbors and its applications.
 type SpoolConfig struct {
 	// Without a Dir, or without Bytes, there is no spool.
 	Dir string
@@ -23,17 +25,55 @@ type SpoolConfig struct {
 
 func (r *Relay) startSpool() {
 	c := r.config.Spool
-	if c.Dir == "" || c.Bytes <= 0 {
+	if c.Dir == "" {
 		return
 	}
 	if c.FS == nil {
 		c.FS = vfs.OS{}
 	}
-	r.spool = spool.Start(spool.Config{FS: c.FS, Dir: c.Dir, Bytes: c.Bytes, Logger: r.config.Node.Logger(), Changed: func() {
-		r.lock()
-		defer r.unlock()
-		r.machine.SetSpooled(r.spool.Span())
-	}})
+	dir := filepath.Join(c.Dir, "spool")
+	if c.Bytes <= 0 {
+		go spool.Remove(c.FS, dir)
+		return
+	}
+	r.spoolReads = make(chan struct{}, spoolReaders)
+	r.spool = spool.Start(spool.Config{
+		FS: c.FS, Dir: dir, Bytes: c.Bytes, Logger: r.config.Node.Logger(), Workers: r.progress.Slowest, Warrants: r.credentials(),
+		Loaded: r.offerInherited,
+		Changed: func() {
+			r.lock()
+			defer r.unlock()
+			r.machine.SetSpooled(r.spool.Span())
+		},
+	})
+	time.AfterFunc(stream.DeliveryDeadline+timerSlack, r.offerInherited) // see mayRecall
+}
+
+// offerInherited has the readers look for an earlier process's blocks.
+func (r *Relay) offerInherited() {
+	r.lock()
+	defer r.unlock()
+	r.vetInherited()
+	r.signalCursors()
+}
+
+// vetInherited makes way for the node's own history. The caller holds the mutex, as for offerToSpool.
+func (r *Relay) vetInherited() {
+	if r.spool == nil {
+		return
+	}
+	if last := r.spool.Inherited(); last != nil && r.disowns(last) {
+		r.clearSpool()
+	}
+}
+
+func (r *Relay) offerToSpool(p gossip.Piece) {
+	if r.spool != nil && !stream.IsChunk(p.Number) {
+		r.vetInherited()
+		piece := p.Data.(*held)
+		piece.retain()
+		r.spool.Offer(spool.Entry{Piece: piece.Piece, Release: piece.release})
+	}
 }
 
 // machineSpool returns the spool for a new machine, or nil.
@@ -41,7 +81,6 @@ func (r *Relay) machineSpool() gossip.Spool {
 	if r.spool == nil {
 		return nil
 	}
-	r.spool.Clear()
 	return spooler{r}
 }
 

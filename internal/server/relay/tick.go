@@ -34,6 +34,7 @@ func (r *Relay) receiveTick(now time.Duration, t stream.Tick) {
 		r.hearTrim(t)
 		r.hearFormat(t.Format)
 		r.takeTick(now, t)
+		r.vetInherited()
 	}
 }
 

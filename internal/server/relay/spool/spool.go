@@ -1,13 +1,10 @@
-// Package spool keeps a receiver's latest minutes of one lane on its disk, for neighbors
-// that have been away.
+// Package spool keeps parts of the stream on a receiver's disk: the latest minutes of one lane, for neighbors that
+// have been away, and whole blocks, for the depot's own applications. Only the blocks outlast the process.
 //
-// Nothing rests on it. Its files have no names and are never synced, so they end with the
-// process. What is in them, and the checksum of each chunk, is known only in memory: bytes
-// that the disk has changed are never returned. Only Read and the spool's own goroutine
-// touch the disk, and what a slow disk cannot take is dropped.
+// Nothing rests on it. It may lose anything at any time, and whoever reads a block from it checks that as if a neighbor had
+// sent it. Only reads and the spool's own goroutines touch the disk, and what a slow disk cannot take is dropped.
 //
-//	segment:  chunk | chunk | ...
-//	chunk:    length uvarint | stream.Piece | length uvarint | stream.Piece | ...
+// The reasons are in journal/decisions: 0181 and 7200.
 package spool
 
 import (
@@ -19,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/gossip"
@@ -29,13 +25,14 @@ import (
 const (
 	// DefaultBytes bounds a spool's files, unless it is told otherwise.
 	DefaultBytes = 1 << 30
-	// MaxAge bounds how much older than its newest piece the others are.
+	// MaxAge bounds how much older than the lane's newest piece its others are.
 	MaxAge = 3 * time.Minute
-	// maxWaitingBytes bounds the pieces that wait for the disk.
+	// maxWaitingBytes bounds the lane's pieces that wait for the disk.
 	maxWaitingBytes = 8 << 20
 	// Pieces wait until flushBytes have gathered, or for flushAfter. Gossip holds them for longer.
 	// Waking for a write costs a process more than the bytes of one chunk do.
 	flushBytes, flushAfter = 4 * gossip.SpoolReadBytes, stream.DeliveryDeadline / 4
+	closePatience          = stream.DeliveryDeadline / 2
 )
 
 var (
@@ -46,24 +43,39 @@ var (
 
 // Config describes a spool. All fields are required.
 type Config struct {
-	FS  vfs.FS
+	FS vfs.FS
+	// Dir is a folder of the spool's own.
 	Dir string
 	// Bytes bounds its files.
 	Bytes  int64
 	Logger *slog.Logger
 	// Changed is called, with no lock held, when the disk's work has changed Span.
 	Changed func()
+	// Loaded is called once the blocks of an earlier process can be read.
+	Loaded func()
+	// Workers returns the first index that some worker has yet to apply, or math.MaxUint64, and
+	// whether there is another worker, whose place is unknown.
+	Workers func() (slowest uint64, unknown bool)
+	// Warrants gives those of the blocks' signers, and takes them back after a restart.
+	Warrants Warrants
+}
+
+// Warrants is the part of identity.Credentials that knows the signers.
+type Warrants interface {
+	Warrant(stream.SignerID) ([]byte, error)
+	AddWarrant([]byte) error
 }
 
 // Entry is a piece to be kept.
 type Entry struct {
 	*stream.Piece
+	// Span is only for Append.
 	Span gossip.Span
 	// Release is called once the spool no longer needs the piece's body.
 	Release func()
 }
 
-// chunk is consecutive pieces, which are written and read together.
+// chunk is consecutive pieces of the lane, which are written and read together.
 type chunk struct {
 	gossip.Span
 	firstIndex uint64
@@ -74,17 +86,27 @@ type chunk struct {
 	checksum   uint32
 }
 
-// Spool is safe for concurrent use. Only Read and Close wait for the disk.
+// Spool is safe for concurrent use. Only Read, ReadBlocks and Close wait for the disk.
 type Spool struct {
-	config     Config
-	wake       wake.Signal
-	flush      *time.Timer // raises wake
-	stop, done chan struct{}
+	config Config
+	// wake is the writer's, and unsynced is raised when it has written blocks.
+	wake, unsynced wake.Signal
+	flush          *time.Timer // raises wake
+	stop, done     chan struct{}
 
 	mu           sync.Mutex // guards all below
 	chunks       []chunk    // consecutive, oldest first
 	waiting      []Entry
 	waitingBytes int
+	arrivals     arrivals
+	// due are the blocks that wait for the disk.
+	due      []*block
+	dueBytes int
+	extents  []*extent // by index, and without overlap
+	// floor is the first index that a worker may lack, as last known.
+	floor uint64
+	// inherited is as in Inherited.
+	inherited *stream.Signed
 	// clears counts the calls of Clear, so that a write under way can tell that it is void.
 	clears      int
 	oldestIndex uint64
@@ -92,15 +114,17 @@ type Spool struct {
 	warned, closed bool
 }
 
-// Start starts an empty spool, which runs until Close.
+// Start starts a spool, which runs until Close. It looks for an earlier process's blocks in the background.
 func Start(config Config) *Spool {
-	s := &Spool{config: config, wake: wake.New(), stop: make(chan struct{}), done: make(chan struct{})}
+	s := &Spool{config: config, wake: wake.New(), unsynced: wake.New(), stop: make(chan struct{}), done: make(chan struct{})}
+	s.arrivals.byNumber = map[uint64]*block{}
 	s.flush = time.AfterFunc(flushAfter, s.wake.Raise)
 	go (&writer{Spool: s}).run()
+	go s.keepSyncing()
 	return s
 }
 
-// Append adds a piece. After a gap, the spool starts anew.
+// Append adds a piece of the lane. After a gap, the lane starts anew.
 func (s *Spool) Append(e Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -118,7 +142,7 @@ func (s *Spool) Append(e Entry) {
 
 func costOf(e Entry) int { return len(e.Body) + len(e.Keys) + stream.MaxHeadBytes }
 
-// Span returns what can be read.
+// Span returns what can be read of the lane.
 func (s *Spool) Span() gossip.Span {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -143,10 +167,7 @@ func (s *Spool) Read(from gossip.Position, allocate func(bytes int) []byte) (pie
 		s.giveUp(c, err)
 		return nil, err
 	}
-	for r := codec.NewReader(buffer); r.Len() > 0 && r.Err() == nil; {
-		pieces = append(pieces, stream.ReadPiece(codec.NewReader(r.Bytes())))
-	}
-	return pieces, nil
+	return readPieces(buffer)
 }
 
 func (s *Spool) find(from gossip.Position) (c chunk, ok bool) {
@@ -177,15 +198,21 @@ func (s *Spool) warn(cause error) {
 	s.warned = true
 	s.mu.Unlock()
 	if !warned {
-		s.config.Logger.Warn("cannot keep history for neighbors that return; they get it elsewhere", "folder", s.config.Dir, "error", cause)
+		s.config.Logger.Warn("cannot keep the stream on the disk; whoever returns gets it from other nodes",
+			"folder", s.config.Dir, "error", cause)
 	}
 }
 
-// Trim drops all that lies before an index, and some that follows.
+// Trim drops all of the lane that lies before an index, and some that follows. Of the blocks it drops most before the index.
 func (s *Spool) Trim(oldestIndex uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.oldestIndex = oldestIndex; s.dropWhile(s.isTrimmed) {
+	s.oldestIndex = oldestIndex
+	if s.dropWhile(s.isTrimmed) {
+		s.wake.Raise()
+	}
+	if len(s.extents) > 0 && s.extents[0].next <= oldestIndex {
+		s.dropExtents(func(e *extent) bool { return e.next <= oldestIndex })
 		s.wake.Raise()
 	}
 }
@@ -200,14 +227,29 @@ func (s *Spool) dropWhile(match func(*chunk) bool) (dropped bool) {
 	return dropped
 }
 
-// Clear drops all that was appended so far.
+// Clear drops all that it has been given so far, also in an earlier process.
 func (s *Spool) Clear() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	release(s.waiting)
-	s.chunks, s.waiting, s.waitingBytes, s.oldestIndex = nil, nil, 0, 0
+	s.dropLane()
+	s.dropUnwritten()
+	s.dropExtents(func(*extent) bool { return true })
+	s.inherited, s.floor, s.oldestIndex = nil, 0, 0
 	s.clears++
 	s.wake.Raise()
+}
+
+// dropLane needs the mutex, as dropUnwritten does.
+func (s *Spool) dropLane() {
+	release(s.waiting)
+	s.chunks, s.waiting, s.waitingBytes = nil, nil, 0
+}
+
+func (s *Spool) dropUnwritten() {
+	s.arrivals.drop(func(*block) bool { return true })
+	clear(s.arrivals.completed[:])
+	releaseBlocks(s.due)
+	s.due, s.dueBytes = nil, 0
 }
 
 func release(entries []Entry) {
@@ -216,17 +258,23 @@ func release(entries []Entry) {
 	}
 }
 
-// Close deletes the files. It waits a bounded time for that, and may be called again.
+// Close writes the blocks that are still wanted, and deletes the files that have none. It waits a bounded
+// time for that, and may be called again.
 func (s *Spool) Close() {
+	slowest, unknown := s.config.Workers()
 	s.mu.Lock()
 	if !s.closed {
 		s.closed = true
+		s.dropLane()
+		s.choose(slowest, unknown, 0)
 		close(s.stop)
 	}
 	s.mu.Unlock()
-	s.Clear()
 	select {
 	case <-s.done:
-	case <-time.After(flushAfter):
+	case <-time.After(closePatience):
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropUnwritten()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -29,6 +30,9 @@ type disk struct {
 	// used counts the bytes in open files.
 	used, size      atomic.Int64
 	broken, garbled atomic.Bool
+	// sticky has files outlast their removal.
+	sticky atomic.Bool
+	syncs  atomic.Int64
 	// hung, unless nil, holds up writes until it is closed.
 	hung chan struct{}
 }
@@ -46,6 +50,13 @@ func (d *disk) Create(name string) (vfs.File, error) {
 	return &file{File: f, disk: d}, err
 }
 
+func (d *disk) Remove(name string) error {
+	if d.sticky.Load() {
+		return errors.New("read-only file system")
+	}
+	return d.OS.Remove(name)
+}
+
 func (f *file) WriteAt(offset int64, parts ...[]byte) error {
 	if f.disk.hung != nil {
 		<-f.disk.hung
@@ -59,6 +70,13 @@ func (f *file) WriteAt(offset int64, parts ...[]byte) error {
 	}
 	return f.File.WriteAt(offset, parts...)
 }
+
+func (f *file) Sync() error {
+	f.disk.syncs.Add(1)
+	return nil
+}
+
+func (*disk) SyncDir(string) error { return nil }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
@@ -82,6 +100,11 @@ type rig struct {
 	last uint64
 	// pinned counts the pieces that the spool has not released.
 	pinned atomic.Int64
+	// slowest and unknown are what it is told of the workers.
+	slowest atomic.Uint64
+	unknown atomic.Bool
+	// stranger has it take no warrant.
+	stranger bool
 
 	mu  sync.Mutex // guards log
 	log strings.Builder
@@ -97,14 +120,33 @@ func withSpool(t *testing.T, bytes int64, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, dir: t.TempDir()}
 		r.size.Store(1 << 40)
-		r.Spool = spool.Start(spool.Config{FS: &r.disk, Dir: r.dir, Bytes: bytes, Logger: slog.New(slog.NewTextHandler(r, nil)), Changed: func() {}})
+		r.slowest.Store(math.MaxUint64)
+		r.start(bytes)
 		test(t, r)
 		r.Close()
 		synctest.Wait()
+		spool.Remove(&r.disk, r.dir)
 		if files, _ := os.ReadDir(r.dir); r.pinned.Load() != 0 || r.used.Load() != 0 || len(files) > 0 {
 			t.Errorf("it left %d pieces, %d bytes and the files %v", r.pinned.Load(), r.used.Load(), files)
 		}
 	})
+}
+
+func (r *rig) start(bytes int64) {
+	r.Spool = spool.Start(spool.Config{
+		FS: &r.disk, Dir: r.dir, Bytes: bytes, Logger: slog.New(slog.NewTextHandler(r, nil)), Changed: func() {}, Loaded: func() {},
+		Workers: func() (uint64, bool) { return r.slowest.Load(), r.unknown.Load() }, Warrants: r,
+	})
+	synctest.Wait()
+}
+
+func (r *rig) Warrant(stream.SignerID) ([]byte, error) { return []byte("warrant"), nil }
+
+func (r *rig) AddWarrant(warrant []byte) error {
+	if r.stranger || string(warrant) != "warrant" {
+		return errors.New("forged")
+	}
+	return nil
 }
 
 func pieceOf(number uint64) *stream.Piece {
