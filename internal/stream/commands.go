@@ -9,8 +9,10 @@ import (
 // Command is a committed command. Its slices alias its block.
 type Command struct {
 	Client ClientID
-	// Seq counts a client's commands from 1.
+	// Seq counts a client's commands from 1, also those that were rejected.
 	Seq uint64
+	// GroupEnd is the index of the last command of its group, or 0 outside a group of several.
+	GroupEnd uint64
 	// Sender is the name in the credentials that submitted it. Blocks of formats 1 to 4 have neither names nor keys.
 	Sender []byte
 	Key    []byte
@@ -23,7 +25,7 @@ func (b Block) Commands(yield func(uint64, Command) bool) {
 	body := codec.NewReader(b.Body)
 	var command Command
 	for index := b.FirstIndex; index-b.FirstIndex < b.Count; index++ {
-		if !command.readNext(body, b.Format) || !yield(index, command) {
+		if !command.readNext(body, b.Format, index) || !yield(index, command) {
 			return
 		}
 	}
@@ -40,21 +42,24 @@ func prefetch(body []byte) {
 	runtime.KeepAlive(sum)
 }
 
-// WellFormed reports whether b has as many commands as its header says.
+// WellFormed reports whether b has as many commands as its header says, and ends within no group.
 func (b Block) WellFormed() bool {
-	count := uint64(0)
-	for range b.Commands {
-		count++
+	var count, groupEnd uint64
+	for _, command := range b.Commands {
+		count, groupEnd = count+1, command.GroupEnd
 	}
-	return count == b.Count
+	return count == b.Count && (groupEnd == 0 || groupEnd < b.NextIndex())
 }
 
-// readNext replaces c by the next command, and reports whether there is one.
-func (c *Command) readNext(body *codec.Reader, format Format) bool {
+// readNext replaces c by the next command, which has the index, and reports whether there is one.
+func (c *Command) readNext(body *codec.Reader, format Format, index uint64) bool {
 	if format == 0 {
 		entry := ReadEntry(body)
 		c.Client, c.Seq, c.Data = entry.Client, entry.Seq, entry.Data
 		return body.Err() == nil
+	}
+	if c.GroupEnd < index {
+		c.GroupEnd = 0
 	}
 	for body.Len() > 0 {
 		kind, bytes := ReadKind(body)
@@ -65,6 +70,10 @@ func (c *Command) readNext(body *codec.Reader, format Format) bool {
 		case KindCommand:
 			c.Seq, c.Key, c.Data = ReadCommand(payload)
 			return payload.Err() == nil && c.Client != 0
+		case KindGroup:
+			if mark := ReadMark(payload); mark.Count > 1 && mark.Committed(*body) {
+				c.GroupEnd = index + mark.Count - 1
+			}
 		default:
 		}
 		if payload.Err() != nil {

@@ -42,6 +42,8 @@ const (
 	KindSession
 	// KindMetaChange changes the metadata.
 	KindMetaChange
+	// KindGroup is a Mark, from format 7 on. Its payload begins with seq | count.
+	KindGroup
 )
 
 // AppendKind appends an entry.

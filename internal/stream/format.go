@@ -17,7 +17,7 @@ const (
 	Format5 Format = 5
 	// Format6 has the same layouts, but more metadata, and other rules for leases.
 	Format6 Format = 6
-	// Format7 has the same layouts as format 6, and other metadata and rules.
+	// Format7 adds groups, and has other metadata and rules.
 	Format7 Format = 7
 
 	// Oldest is the earliest format in which a cluster serves, that of the release from which this one rolls.

@@ -56,13 +56,15 @@ func readOrigin(client stream.ClientID, head *codec.Reader) Origin {
 	}
 }
 
-// Submitted is a command, or else an Opening.
+// Submitted is a command, or else an Opening or a Group.
 type Submitted struct {
 	Origin    *Origin
 	Seq       uint64
 	Key, Data []byte
 
 	Opening *Opening
+	// Group stands in place of Key and Data. It uses one number for each of its commands, from Seq on.
+	Group *Group
 }
 
 // Bytes returns the most that an entry takes in a batch, without its origin.
@@ -70,11 +72,14 @@ func (e *Submitted) Bytes() int {
 	if e.Opening != nil {
 		return 2*EntryOverhead + len(e.Opening.Name)
 	}
+	if e.Group != nil {
+		return e.Group.bytes()
+	}
 	return EntryOverhead + len(e.Key) + len(e.Data)
 }
 
-// EncodeBatch returns a batch. Its head has the rest of the origin for each sender entry, so that
-// the entries stay in one piece for a block to point to.
+// EncodeBatch returns a batch. Its head has the rest of the origin for each sender entry, and the
+// conditions, so that the entries stay in one piece for a block to point to.
 //
 // The ids and turns that its openings get are above floor. That goes into their entries, so every
 // core gives the same ones, whichever leader orders them and in whichever branch.
@@ -89,6 +94,9 @@ func EncodeBatch(entries []Submitted, floor stream.ClientID) []byte {
 			run = e.Origin
 			head, size = run.appendHead(head), size+run.Bytes()
 		}
+		if e.Group != nil {
+			head = e.Group.appendHead(head)
+		}
 	}
 	batch := stream.AppendBatchHead(make([]byte, 0, size), head)
 	run = nil
@@ -102,7 +110,11 @@ func EncodeBatch(entries []Submitted, floor stream.ClientID) []byte {
 			run = e.Origin
 			batch = stream.AppendSender(batch, run.Client, run.Name, nil)
 		}
-		batch = stream.AppendCommand(batch, e.Seq, e.Key, e.Data)
+		if e.Group != nil {
+			batch = e.Group.appendTo(batch, e.Seq)
+		} else {
+			batch = stream.AppendCommand(batch, e.Seq, e.Key, e.Data)
+		}
 	}
 	return batch
 }

@@ -28,6 +28,7 @@ func DigestOf(key, data []byte) Digest {
 	return Digest(sum | 1)
 }
 
+// cached is what has used a number. The index is 0 if that was rejected.
 type cached struct {
 	index  uint64
 	digest Digest
@@ -39,39 +40,37 @@ type cache struct {
 	latest []cached
 	// restBlock is a block that no command before those lies after.
 	restBlock uint64
+	// unswept counts those added since the last sweep.
+	unswept int
 }
 
 func (c *cache) add(command cached, window int) {
-	c.latest = append(c.latest, command)
+	c.latest, c.unswept = append(c.latest, command), c.unswept+1
 	if len(c.latest) > window {
 		c.latest = c.latest[1:]
 	}
 }
 
-// sweep bounds the caches: once the stream has grown by half of what they may hold, they drop all before that half.
+// sweep bounds the caches: once they have taken half of what they may hold, they drop all before that half.
 func (t *table) sweep(last stream.Header) {
-	half := t.sweptAt.NextIndex()
-	if last.NextIndex()-half < uint64(t.limits.Indexes/2) {
+	if t.unswept < t.limits.Indexes/2 {
 		return
 	}
 	for _, c := range t.clients {
-		old := 0
-		for old < len(c.cache.latest) && c.cache.latest[old].index < half {
-			old++
-		}
-		if old > 0 {
+		if old := len(c.cache.latest) - c.cache.unswept; old > 0 {
 			kept := slices.Concat(c.cache.latest[old:]) // a copy, which frees the rest
 			c.cache = cache{latest: kept, restBlock: min(c.lastBlock, t.sweptAt.Number)}
 		}
+		c.cache.unswept = 0
 	}
-	t.sweptAt = last
+	t.sweptAt, t.unswept = last, 0
 }
 
 // Search looks for the commands of an Uncached outcome in the log, from its block back. It returns the outcomes
 // that stand in for that one. A command that it does not find, or cannot read, is Expired.
 func Search(miss Outcome, read func(number uint64) (stream.Block, error)) (outcomes []Outcome) {
 	found := make([]cached, miss.Count)
-	for number, spent := miss.Block, 0; number > 0 && spent < searchBytes && found[0].index == 0; number-- {
+	for number, spent := miss.Block, 0; number > 0 && spent < searchBytes && found[0].digest == 0; number-- {
 		block, err := read(number)
 		if err != nil {
 			break
@@ -82,12 +81,15 @@ func Search(miss Outcome, read func(number uint64) (stream.Block, error)) (outco
 				found[command.Seq-miss.Seq] = cached{index, DigestOf(command.Key, command.Data)}
 			}
 		}
+		searchMarks(block, miss, found)
 	}
 	for i, command := range found {
 		next := Outcome{Holder: miss.Holder, Client: miss.Client, Turn: miss.Turn, Seq: miss.Seq + uint64(i)}
 		next.Index = command.index
-		if command.index == 0 {
+		if command.digest == 0 {
 			next.Verdict = Expired
+		} else if command.index == 0 {
+			next.Verdict = Rejected
 		}
 		outcomes = appendOutcome(outcomes, &next, command.digest)
 	}

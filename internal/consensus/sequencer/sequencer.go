@@ -1,13 +1,13 @@
 // Package sequencer is the deterministic step after ordering. It drops repeats
-// and commands that come ahead of their turn, hands out gapless indexes and
-// client ids, and cuts blocks.
+// and commands that come ahead of their turn, judges conditions, hands out gapless
+// indexes and client ids, and cuts blocks.
 //
 // At the end of a block its state follows from the blocks alone: a block is the entries that
 // changed the table, in their order, and only at its end are metadata changes judged and clients evicted.
 // So a core that applies decided batches and one that installs finished blocks arrive
 // at the same table.
 //
-// The reasons are in journal/decisions: 0013 and 0920.
+// The reasons are in journal/decisions: 0013, 0920 and 7100.
 package sequencer
 
 import (
@@ -27,7 +27,7 @@ const (
 	// MaxSlotBytes bounds the batches of one slot, unless it has only one entry.
 	MaxSlotBytes = 128 << 10
 	// A block ends at these sizes even if no value seals it. With MaxSlotBytes
-	// and stream.MaxEntryBytes that keeps it under stream.MaxBodyBytes.
+	// and the limits of a group that keeps it under stream.MaxBodyBytes.
 	fullBlockBytes = 512 << 10
 	fullBlockSlots = 1024
 	// replayCostBytes is what replaying a block costs apart from its body.
@@ -48,11 +48,16 @@ type Limits struct {
 	// CheckpointBytes is the least stream between two checkpoints. A restart
 	// replays up to that much.
 	CheckpointBytes int
+	// Keys is how many of the latest commands a condition can reach back over.
+	Keys int
+	// Anchors is how many of the latest blocks can be a condition's Anchor.
+	Anchors int
 }
 
 // DefaultLimits are the limits of every real cluster.
 var DefaultLimits = Limits{
 	Clients: 1 << 16, Sessions: 1 << 16, Window: RetryWindow, Indexes: 1 << 24, CheckpointBytes: 32 << 20,
+	Keys: stream.ConditionWindow, Anchors: 4096,
 }
 
 // Cut is a finished block, whose body still lies in pieces.
@@ -164,7 +169,7 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 	}
 	head := codec.NewReader(headBytes)
 	var run run
-	var sender, kept span // a sender entry is kept only with one of its commands
+	var sender, kept span // a sender entry is kept only with one of its commands or marks
 	for r.Len() > 0 {
 		at := span{from: len(batch.Entries) - r.Len()}
 		kind, payload := stream.ReadKind(r)
@@ -177,8 +182,10 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 			run.origin = readOrigin(run.origin.Client, head)
 		case kind == stream.KindCommand:
 			outcomes, changed = s.takeCommand(outcomes, &run, payload)
-			if changed && sender != (span{}) {
-				kept, sender = s.body.extend(batch, kept, sender), span{}
+		case kind == stream.KindGroup:
+			var won bool
+			if outcomes, changed, won = s.applyGroup(outcomes, &run, payload, head, r); won {
+				at.to = len(batch.Entries) - r.Len()
 			}
 		case kind == stream.KindSession:
 			outcomes, changed = s.takeOpening(outcomes, payload)
@@ -187,6 +194,9 @@ func (s *Sequencer) Apply(batch record.Batch, outcomes []Outcome) []Outcome {
 			changed = true
 		default:
 			s.err = laterKind(kind)
+		}
+		if changed && sender != (span{}) && (kind == stream.KindCommand || kind == stream.KindGroup) {
+			kept, sender = s.body.extend(batch, kept, sender), span{}
 		}
 		if changed {
 			kept = s.body.extend(batch, kept, at)
@@ -226,8 +236,8 @@ func (s *Sequencer) takeCommand(outcomes []Outcome, run *run, payload []byte) (_
 	}
 	c := s.table.clients[run.origin.Client]
 	outcomes, fresh = s.admit(outcomes, c, &run.origin, seq, key, data)
-	if fresh && c.owner == 0 && len(run.name) > 0 {
-		c.owner = HolderOf(string(run.name))
+	if fresh {
+		c.adopt(run)
 	}
 	return outcomes, fresh
 }
@@ -238,14 +248,27 @@ func (s *Sequencer) admit(
 ) (_ []Outcome, fresh bool) {
 	var outcome Outcome
 	digest := s.table.judge(&outcome, c, from, seq)
-	fresh = outcome.Verdict == Committed && outcome.Index == 0
-	if fresh {
-		outcome.Index, digest = s.nextIndex(), DigestOf(key, data)
-		c.lastSeq, c.lastBlock, c.sum = seq, s.last.Number+1, c.sum.With(digest)
-		c.cache.add(cached{outcome.Index, digest}, s.table.limits.Window)
-		s.count++
+	if fresh = outcome.fresh(); fresh {
+		outcome.Index, digest = s.commit(hashOfKey(key)), DigestOf(key, data)
+		s.use(c, cached{outcome.Index, digest}, digest)
 	}
 	return appendOutcome(outcomes, &outcome, digest), fresh
+}
+
+// commit hands out the next index.
+func (s *Sequencer) commit(key keyHash) uint64 {
+	if s.table.metaTable.State.Format >= stream.Format7 {
+		s.table.recent.add(key)
+	}
+	s.count++
+	return s.LastIndex()
+}
+
+// use takes a client's next number. The sum goes by the command alone, whatever its group and its verdict.
+func (s *Sequencer) use(c *client, by cached, command Digest) {
+	c.lastSeq, c.lastBlock, c.sum = c.lastSeq+1, s.last.Number+1, c.sum.With(command)
+	c.cache.add(by, s.table.limits.Window)
+	s.table.unswept++
 }
 
 func (s *Sequencer) takeOpening(outcomes []Outcome, payload []byte) (_ []Outcome, granted bool) {
@@ -364,11 +387,15 @@ func (s *Sequencer) installEntries(block stream.Block, outcomes []Outcome) ([]Ou
 		case kind == stream.KindSender:
 			run = readSender(payload)
 		case applied:
-		case kind == stream.KindCommand:
+		case kind == stream.KindCommand || kind == stream.KindGroup:
 			if c := s.table.clients[run.origin.Client]; c != nil {
 				run.origin.Turn = c.turn
 			}
-			outcomes, changed = s.takeCommand(outcomes, &run, payload)
+			if kind == stream.KindCommand {
+				outcomes, changed = s.takeCommand(outcomes, &run, payload)
+			} else {
+				outcomes, changed = s.installGroup(outcomes, &run, payload, r)
+			}
 		case kind == stream.KindSession:
 			outcomes, changed = s.takeOpening(outcomes, payload)
 		default:
@@ -406,6 +433,11 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 	} else {
 		t.evict(use{clients: len(t.clients) - len(t.sessions)}, true)
 	}
+	if t := &s.table; header.Format >= stream.Format7 {
+		t.trails = t.trails.with(header, t.limits.Anchors)
+	} else {
+		t.recent = newRecent(t.limits.Keys, header.NextIndex())
+	}
 	s.table.sweep(header)
 	// Cores come to an upgrade or a restore from checkpoints of their own.
 	realigns := header.Format != s.last.Format || header.Restores != s.last.Restores
@@ -417,7 +449,7 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 		s.proof = header.Proof()
 	}
 	if (realigns && header.Number > 1) || s.checkpointDue() {
-		s.checkpoint = record.Checkpoint{Header: header, Table: s.table.snapshot()}
+		s.checkpoint = record.Checkpoint{Header: header, Table: s.table.snapshot(header.Format)}
 		s.sinceCheckpointBytes, s.checkpointed = 0, s.table.trims()
 	}
 }
@@ -425,10 +457,11 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 // checkpointDue goes only by the blocks since the last checkpoint, so all cores make the same ones. They stay a small
 // share of the log however large the table is, and come sooner while the log is being given up, to free it.
 func (s *Sequencer) checkpointDue() bool {
-	const streamBytesPerClient, leastBytesPerClient = 1024, 128
-	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerClient*len(s.table.clients))
+	const streamBytesPerClient, leastBytesPerClient, keysPerClient = 1024, 128, 4
+	weight := len(s.table.clients) + (s.table.recent.count+len(s.table.trails))/keysPerClient
+	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerClient*weight)
 	if now != s.checkpointed {
-		due = leastBytesPerClient * len(s.table.clients)
+		due = leastBytesPerClient * weight
 	}
 	asked := s.table.metaTable.State.CheckpointAskedIn == s.last.Number
 	// An operator's trim may pass a block that no core has.
@@ -443,4 +476,4 @@ func (s *Sequencer) Checkpoint() (record.Checkpoint, bool) {
 }
 
 // Table returns the encoded table. Call it right after a block was finished.
-func (s *Sequencer) Table() []byte { return s.table.snapshot()() }
+func (s *Sequencer) Table() []byte { return s.table.snapshot(s.last.Format)() }

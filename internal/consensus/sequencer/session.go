@@ -52,7 +52,7 @@ func readOpening(r *codec.Reader) (o Opening, floor stream.ClientID) {
 	return o, floor
 }
 
-// Sum is a hash of all a session's commands, by which a process can check that it has the same ones.
+// Sum is a hash of all a session's commands, also the rejected, by which a process can check that it has the same ones.
 // It is 0 for a client that had commands before it had a name.
 type Sum uint64
 
@@ -119,7 +119,7 @@ func (t *table) open(o Opening, floor stream.ClientID, block uint64) Outcome {
 func answer(o Opening, verdict Verdict, c *client) Outcome {
 	return Outcome{
 		Verdict: verdict, Opening: true, Seq: o.Request, Count: 1,
-		Client: c.id, Turn: c.turn, Index: c.lastSeq, Sum: c.sum,
+		Client: c.id, Turn: c.turn, Index: c.lastSeq, Sum: c.sum, LastRejected: c.lastRejected,
 	}
 }
 
@@ -174,7 +174,7 @@ func (t *table) restore(lastID stream.ClientID) {
 	t.lastID = lastID - stream.ClientID(len(t.sessions))
 	for _, c := range slices.SortedFunc(maps.Values(t.sessions), byID) {
 		t.lastID++
-		*c = client{id: t.lastID, owner: c.owner, name: c.name, lastSeq: c.lastSeq, sum: c.sum}
+		*c = client{id: t.lastID, owner: c.owner, name: c.name, lastSeq: c.lastSeq, lastRejected: c.lastRejected, sum: c.sum}
 		t.clients[c.id] = c
 	}
 }

@@ -18,7 +18,9 @@ type client struct {
 	turn    uint64
 	sum     Sum
 	lastSeq uint64
-	// lastBlock is the block of its registration or its latest command.
+	// lastRejected is the last number that a rejected group has used, or 0.
+	lastRejected uint64
+	// lastBlock is the block of its registration or its latest command or mark.
 	lastBlock uint64
 
 	// cache is this core's own. All above is the same on every core.
@@ -29,6 +31,13 @@ func byID(a, b *client) int { return cmp.Compare(a.id, b.id) }
 
 func (c *client) refuses(sender Holder) bool { return c.owner != sender && c.owner != 0 && sender != 0 }
 
+// adopt gives an id of format 1 to the sender that has used it.
+func (c *client) adopt(run *run) {
+	if c.owner == 0 && len(run.name) > 0 {
+		c.owner = HolderOf(string(run.name))
+	}
+}
+
 type table struct {
 	limits  Limits
 	clients map[stream.ClientID]*client
@@ -37,8 +46,14 @@ type table struct {
 	sessionsOf map[Holder]int
 	lastID     stream.ClientID
 	metaTable  metadata.Table
-	// sweptAt is the block at whose end the caches were last swept, or were empty.
+	// recent and trails are empty up to format 6.
+	recent recent
+	trails trails
+	// sweptAt is the block at whose end the caches were last swept, or were empty. They have taken unswept since.
 	sweptAt stream.Header
+	unswept int
+	// group is the one in hand.
+	group *group
 	// earlier is nil once format 5 is in force.
 	earlier *earlier
 }
@@ -66,7 +81,9 @@ func (t *table) judge(o *Outcome, c *client, from *Origin, seq uint64) Digest {
 	case seq > c.lastSeq:
 	case back < uint64(len(latest)):
 		command := latest[len(latest)-1-int(back)]
-		o.Index = command.index
+		if o.Index = command.index; o.Index == 0 {
+			o.Verdict = Rejected
+		}
 		return command.digest
 	case back < uint64(t.limits.Window):
 		o.Verdict, o.Block = Uncached, c.cache.restBlock
@@ -76,21 +93,26 @@ func (t *table) judge(o *Outcome, c *client, from *Origin, seq uint64) Digest {
 	return 0
 }
 
-// encodedVersion follows a zero byte at the start of an encoded table.
-const encodedVersion = 5
+// The version follows a zero byte at the start of an encoded table.
+const (
+	version5 = 5 // for blocks of formats 5 and 6
+	version7 = 7
+)
 
-// snapshot returns a function that encodes the table as it is now. After the
-// version and the metadata table as bytes comes, for each client:
+// snapshot returns a function that encodes the table as it is now, at the end of a block of the format. After the version
+// come the metadata table as bytes, from version 7 on the memory of keys as bytes and the trails, and for each client:
 //
-//	id | last seq | last block | owner (8) | name as bytes | turn | sum
-func (t *table) snapshot() func() []byte {
+//	id | last seq | last block | owner (8) | name as bytes | turn | sum | from version 7 on, last rejected seq
+func (t *table) snapshot(format stream.Format) func() []byte {
 	copies, metaTable := make([]client, 0, len(t.clients)), t.metaTable
 	for _, c := range t.clients {
 		copies = append(copies, *c)
 	}
-	version, appendClient := byte(encodedVersion), appendClient
+	version, appendClient, recent, trails := byte(version5), appendClient, t.recent.snapshot(), t.trails
 	if t.earlier != nil {
 		version, appendClient = t.earlier.encoder()
+	} else if format >= stream.Format7 {
+		version = version7
 	}
 	return func() []byte {
 		all := make([]*client, len(copies))
@@ -99,9 +121,14 @@ func (t *table) snapshot() func() []byte {
 		}
 		slices.SortFunc(all, byID)
 		b := codec.AppendBytes([]byte{0, version}, metaTable.Encode())
+		if version == version7 {
+			b = trails.appendTo(codec.AppendBytes(b, recent()))
+		}
 		for _, c := range all {
 			b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.id), c.lastSeq), c.lastBlock)
-			b = appendClient(b, c)
+			if b = appendClient(b, c); version == version7 {
+				b = codec.AppendUint(b, c.lastRejected)
+			}
 		}
 		return b
 	}
@@ -117,8 +144,8 @@ func readTableHead(r *codec.Reader) (version int, metaTable metadata.Table, err 
 	if !r.Skip(0) {
 		return 1, metaTable, nil
 	}
-	version = r.Int(encodedVersion)
-	if version < 2 {
+	version = r.Int(version7)
+	if version < 2 || (version > version5 && version < version7) {
 		return 0, metaTable, codec.ErrMalformed
 	}
 	if version > 2 {
@@ -136,9 +163,16 @@ func decodeTable(limits Limits, last stream.Header, encoded []byte) (table, erro
 	t := table{
 		limits: limits, lastID: last.LastClient, metaTable: metaTable, sweptAt: last,
 		clients: map[stream.ClientID]*client{}, sessions: map[sessionName]*client{}, sessionsOf: map[Holder]int{},
+		recent: newRecent(limits.Keys, last.NextIndex()), group: new(group),
 	}
-	if version < encodedVersion {
+	if version < version5 {
 		t.earlier = newEarlier(version)
+	}
+	if version == version7 {
+		if t.recent, err = decodeRecent(limits.Keys, last.NextIndex(), r.Bytes()); err != nil {
+			return table{}, err
+		}
+		t.trails = readTrails(r)
 	}
 	for r.Len() > 0 {
 		c := &client{id: stream.ClientID(r.Uint()), lastSeq: r.Uint(), lastBlock: r.Uint()}
@@ -146,6 +180,9 @@ func decodeTable(limits Limits, last stream.Header, encoded []byte) (table, erro
 			t.earlier.readClient(r, c, version, limits)
 		} else {
 			c.owner, c.name, c.turn, c.sum = Holder(r.Fixed()), string(r.Bytes()), r.Uint(), Sum(r.Uint())
+		}
+		if version == version7 {
+			c.lastRejected = r.Uint()
 		}
 		c.cache.restBlock, t.clients[c.id] = c.lastBlock, c
 		if c.name != "" {

@@ -200,7 +200,7 @@ func Start(ctx context.Context, config Config) (_ *Core, err error) {
 		return nil, err
 	}
 	c.relay.Withhold(c.whyWithhold())
-	c.intake = intake.New(intake.Core{Recall: c.recall, Sessions: c.sessions, ReadBlock: c.readForSearch})
+	c.intake = intake.New(intake.Core{Recall: c.recall, Sessions: c.sessions, ReadBlock: c.readForSearch, ReadIndex: c.readIndex})
 	c.intake.Mount(c.node)
 	c.node.Describe(c.relay.Describe)
 	c.node.Describe(c.describe)

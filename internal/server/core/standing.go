@@ -44,6 +44,7 @@ type standing struct {
 func (c *Core) review() {
 	c.noteFormat()
 	v, s := c.machine.View(), &c.standing
+	c.intake.SetLast(v.Me().Epoch, c.seq.Last())
 	if owner, won := v.Leader(); won && v.Me().Ballot != s.leader {
 		if s.leader = v.Me().Ballot; owner == c.self {
 			s.ballotsWon++
