@@ -24,6 +24,9 @@ type Command struct {
 	Epoch uint64
 	// Client submitted the command, as its Seq-th.
 	Client, Seq uint64
+	// GroupEnd is the index of its group's last command, or 0 outside a group of several. Apply a group's commands
+	// together, and store no position between them. [Reader.Keys] may leave out that last one, but no batch or update ends within a group.
+	GroupEnd uint64
 	// Sender is the name in the credentials that submitted it. It is empty for a command from a log of formats 1 to 4.
 	Sender string
 	// Key is the command's key, if it has one. It is lent or kept as Data is.
@@ -165,7 +168,9 @@ func (r Reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command,
 				if !yield(command, nil) {
 					return
 				}
-				subscription.Applied(command.Index + 1)
+				if command.GroupEnd <= command.Index {
+					subscription.Applied(command.Index + 1)
+				}
 			}
 		}
 	}
@@ -174,6 +179,7 @@ func (r Reader) Subscribe(ctx context.Context, from Position) iter.Seq2[Command,
 // SubscribeBatches is Subscribe for the highest rates, and for applications
 // that apply many commands in one transaction. It yields the commands that
 // arrived together, at least one, and copies and allocates nothing for them.
+// No batch ends within a group.
 //
 // The batch and its Data are lent: read them only, and only until the loop's
 // body returns.
@@ -253,7 +259,7 @@ func (r Reader) updates(ctx context.Context, from Position, copyData bool) iter.
 				}
 				batch = append(batch, Command{Index: index, Epoch: epoch, Client: uint64(e.Client), Seq: e.Seq, Data: e.Data,
 					Sender: senders.Name(e.Client, e.Sender), Key: e.Key, Time: at, LeaseTime: leaseAt,
-					Restores: run.Restores, Proof: run.Proof, Format: int(run.Format)})
+					GroupEnd: e.GroupEnd, Restores: run.Restores, Proof: run.Proof, Format: int(run.Format)})
 			}
 			return uint64(len(batch)) == run.NextIndex()-run.From || run.WellFormed()
 		})

@@ -88,8 +88,8 @@ func (a *Archive) Read(ctx context.Context, q Query) iter.Seq2[tidewater.Command
 	}
 }
 
-// ReadBatches is Read for the highest rates. A batch has at least one command, and is lent until the loop's
-// body returns.
+// ReadBatches is Read for the highest rates. A batch has at least one command, ends within no group, and is lent
+// until the loop's body returns.
 func (a *Archive) ReadBatches(ctx context.Context, q Query) iter.Seq2[[]tidewater.Command, error] {
 	return func(yield func([]tidewater.Command, error) bool) {
 		if err := a.read(ctx, q, func(batch []tidewater.Command) bool { return yield(batch, nil) }); err != nil {

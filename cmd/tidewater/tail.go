@@ -12,6 +12,7 @@ import (
 	"iter"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 	"unicode"
@@ -34,11 +35,11 @@ type tailCommand struct {
 	From   uint64   `help:"The first index to print." default:"1"`
 	Epoch  uint64   `help:"The epoch of the command before --from, as --json printed it. With it, tail fails rather than go on in another history." placeholder:"N"`
 	Proof  string   `help:"The proof of that command. It needs --epoch."`
-	Count  *uint64  `help:"Exit after this many commands." placeholder:"N"`
+	Count  *uint64  `help:"Exit after exactly this many commands, also within a group." placeholder:"N"`
 	Key    []string `help:"Only commands whose key starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
 	Name   string   `help:"Name the subscription in status and metrics. What has been printed counts as applied, and the receiver misses the name once tail has ended." placeholder:"NAME"`
 	Worker *string  `help:"The worker's id, where a depot has several of one --name. A later tail with the same id ends this one." placeholder:"ID" noconfig:""`
-	JSON   bool     `help:"Print index, epoch, client, seq, time, lease_time_us, sender, key, data (base64) and proof as one JSON object a line."`
+	JSON   bool     `help:"Print index, epoch, client, seq, time, lease_time_us, group_end, sender, key, data (base64) and proof as one JSON object a line."`
 }
 
 // errEnough ends a tail that is to write a snapshot and print no command.
@@ -101,19 +102,28 @@ func (c *tailCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return c.failure(ctx, err)
 		}
-		batch = batch[:min(uint64(len(batch)), left)]
-		for _, command := range batch {
+		count := min(uint64(len(batch)), left)
+		for _, command := range batch[:count] {
 			_, _ = out.Write(append(format(out.AvailableBuffer(), command), '\n')) // Flush reports it
 		}
 		if out.Flush() != nil {
 			break
 		}
-		if left -= uint64(len(batch)); left == 0 {
-			subscription.Applied(batch[len(batch)-1].Index + 1)
+		if left -= count; left == 0 {
+			subscription.Applied(firstUnfinished(batch, int(count)))
 			break
 		}
 	}
 	return out.Flush()
+}
+
+// firstUnfinished returns the index up to which the first commands of a batch count as applied. A part of a group does not.
+func firstUnfinished(batch []tidewater.Command, printed int) uint64 {
+	last := batch[printed-1]
+	if last.GroupEnd == 0 || printed == len(batch) || batch[printed].GroupEnd != last.GroupEnd {
+		return max(last.Index, last.GroupEnd) + 1
+	}
+	return batch[slices.IndexFunc(batch, func(c tidewater.Command) bool { return c.GroupEnd == last.GroupEnd })].Index
 }
 
 // failure returns what comes of the error that has ended the subscription.
@@ -215,6 +225,9 @@ func (j *jsonLines) append(b []byte, c tidewater.Command) []byte {
 	b = strconv.AppendUint(append(b, `{"index":`...), c.Index, 10)
 	b = strconv.AppendUint(append(b, j.beforeSeq...), c.Seq, 10)
 	b = append(b, j.afterSeq...)
+	if c.GroupEnd != 0 {
+		b = strconv.AppendUint(append(b, `,"group_end":`...), c.GroupEnd, 10)
+	}
 	if c.Sender != "" || len(c.Key) > 0 { // Commands of formats 1 to 4 have neither.
 		b = appendJSONString(append(b, `,"sender":`...), c.Sender)
 		b = appendJSONString(append(b, `,"key":`...), c.Key)

@@ -74,3 +74,17 @@ func TestAJSONLineDoesNotDependOnTheOneBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestTailPrintsTheEndOfAGroup(t *testing.T) {
+	equal(t, "the line", string(new(jsonLines).append(nil, tidewater.Command{Index: 4, GroupEnd: 6})),
+		`{"index":4,"epoch":0,"client":0,"seq":0,"group_end":6,"data":""}`)
+}
+
+func TestACountThatEndsWithinAGroupLeavesItUnapplied(t *testing.T) {
+	batch := []tidewater.Command{{Index: 1}, {Index: 2, GroupEnd: 5}, {Index: 3, GroupEnd: 5}, {Index: 6, GroupEnd: 7}, {Index: 7, GroupEnd: 7}}
+	for i, want := range []uint64{2, 2, 6, 6, 8} {
+		if got := firstUnfinished(batch, i+1); got != want {
+			t.Errorf("after %d commands, all before %d count as applied; want %d", i+1, got, want)
+		}
+	}
+}

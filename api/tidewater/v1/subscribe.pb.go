@@ -338,6 +338,7 @@ type ReadRequest struct {
 	Epoch     uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Proof     string `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The most commands to return. 0 means the most allowed: 1,024, or about 1 MiB.
+	// A page goes beyond that to finish a group.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Names the reader in status, and reports that it has applied all before from_index.
 	Subscriber *Subscriber `protobuf:"bytes,40,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
@@ -1109,7 +1110,8 @@ type Command struct {
 	Key string `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
 	// The name in the credentials that submitted it, as the cores saw it. Absent in commands from before v0.4.0.
 	Sender string `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
-	// In a group of several commands: the index of its last. Store no position within a group.
+	// In a group of several commands: the index of its last, which keys may leave out. Apply a group's commands
+	// together, and store no position between them. No response or page ends within a group.
 	GroupEnd      uint64 `protobuf:"varint,11,opt,name=group_end,json=groupEnd,proto3" json:"group_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -28,7 +28,7 @@ func (f *Filter) Of(epoch stream.Epoch, block stream.Block) []tidewater.Command 
 	f.batch = f.batch[:0]
 	for index, e := range block.Commands {
 		if index >= f.From && f.Keys.Select(e.Key) {
-			c.Index, c.Client, c.Seq = index, uint64(e.Client), e.Seq
+			c.Index, c.Client, c.Seq, c.GroupEnd = index, uint64(e.Client), e.Seq, e.GroupEnd
 			c.Sender, c.Key, c.Data = f.senders.Name(e.Client, e.Sender), e.Key, e.Data
 			f.batch = append(f.batch, c)
 		}

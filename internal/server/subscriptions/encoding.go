@@ -95,8 +95,8 @@ func responsesOf(run subscribe.Run, tellsNext bool) iter.Seq[*v1.SubscribeRespon
 		defer p.reset()
 		p.setTimes(run)
 		for index, command := range run.Commands {
-			if p.full() {
-				if !yield(responseOf(run, p.commands, index, tellsNext)) {
+			if p.endsBefore(index) {
+				if !yield(responseOf(run, p.commands, p.next(), tellsNext)) {
 					return
 				}
 				p.reset()

@@ -50,6 +50,7 @@ type jsonCommand struct {
 	Restores  uint64 `json:"restores,string,omitempty"`
 	Key       string `json:"key,omitempty"`
 	Sender    string `json:"sender,omitempty"`
+	GroupEnd  uint64 `json:"groupEnd,string,omitempty"`
 }
 
 func jsonTime(t *timestamppb.Timestamp) string {
@@ -68,7 +69,7 @@ func jsonCommands(commands []*v1.Command) []jsonCommand {
 		}
 		all[i] = jsonCommand{
 			c.GetIndex(), c.GetClient(), c.GetSeq(), c.GetData(), at, c.GetLeaseTimeUs(), c.GetProof(), c.GetRestores(),
-			c.GetKey(), c.GetSender(),
+			c.GetKey(), c.GetSender(), c.GetGroupEnd(),
 		}
 	}
 	return all

@@ -11,7 +11,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// A response is closed at either bound.
+// A response is closed at either bound, but not within a group.
 const (
 	responseCommands = 1024
 	responseBytes    = 1 << 20
@@ -49,21 +49,30 @@ func (p *page) add(index uint64, e stream.Command) {
 	c := p.commands[n]
 	c.Index, c.Client, c.Seq, c.Data = index, uint64(e.Client), e.Seq, e.Data
 	c.Time, c.LeaseTimeUs, c.Restores = p.time, p.leaseTime, p.restores
-	c.Key, c.Sender = string(e.Key), p.senders.Name(e.Client, e.Sender)
+	c.Key, c.Sender, c.GroupEnd = string(e.Key), p.senders.Name(e.Client, e.Sender), e.GroupEnd
 	p.bytes += len(e.Key) + len(e.Data)
 }
 
 // keep adds copies of a run's commands until the page is full, and returns the index to go on from.
 func (p *page) keep(run subscribe.Run) (next uint64) {
 	for index, e := range run.Commands {
+		if p.endsBefore(index) {
+			break
+		}
 		e.Data = bytes.Clone(e.Data) // the block is only lent
 		p.add(index, e)
 		p.commands[len(p.commands)-1].Proof = run.Proof
-		if p.full() {
-			return index + 1
-		}
 	}
-	return run.NextIndex()
+	if !p.full() {
+		return run.NextIndex()
+	}
+	return p.next()
+}
+
+// next returns the index after a full page. The last commands of its last group may have other keys.
+func (p *page) next() uint64 {
+	last := p.commands[len(p.commands)-1]
+	return max(last.Index, last.GroupEnd) + 1
 }
 
 // omitProof leaves only the proofs that differ from the response's own.
@@ -76,6 +85,11 @@ func (p *page) omitProof(shared string) {
 }
 
 func (p *page) full() bool { return len(p.commands) >= p.limit || p.bytes >= responseBytes }
+
+// endsBefore reports whether the command at an index is for the next page.
+func (p *page) endsBefore(index uint64) bool {
+	return p.full() && p.commands[len(p.commands)-1].GroupEnd < index
+}
 
 func (p *page) reset() {
 	for _, c := range p.commands {

@@ -45,6 +45,9 @@ type Cores struct {
 	Dates bool
 	// Key, unless empty, is that of their commands.
 	Key string
+	// With a Key, KeyOf may give each command another, and GroupSize makes groups of so many of a block's commands.
+	KeyOf     func(index uint64) string
+	GroupSize int
 
 	t       testing.TB
 	log     history
@@ -151,7 +154,14 @@ func (c *Cores) Commit(commands ...[]byte) uint64 {
 	}
 	for i, data := range commands {
 		if seq := block.FirstIndex + uint64(i); c.Key != "" {
-			block.Body = stream.AppendCommand(block.Body, seq, []byte(c.Key), data)
+			if c.GroupSize > 1 && i%c.GroupSize == 0 {
+				block.Body = stream.AppendMark(block.Body, stream.Mark{Seq: seq, Count: uint64(min(c.GroupSize, len(commands)-i))}, nil)
+			}
+			key := c.Key
+			if c.KeyOf != nil {
+				key = c.KeyOf(seq)
+			}
+			block.Body = stream.AppendCommand(block.Body, seq, []byte(key), data)
 		} else {
 			block.Body = stream.AppendEntry(block.Body, stream.Entry{Client: 1, Seq: seq, Data: data})
 		}
