@@ -47,7 +47,7 @@ type ClientOption = func(*submit.Config)
 // Session makes [Dial] open a session: an identity with a name, which outlives its processes. That shuts
 // out every earlier process, and [Client.LastSeq] then tells how many of the session's commands are committed.
 // The application numbers its commands from 1, and sends those after that number. If one fails, every later
-// one does, and the application dials again.
+// one does, and the application dials again. A rejected [Group] is no failure, and uses its numbers.
 //
 // id is what [Client.ID] returned for the session before, or 0 the first time. Dial returns a [*HistoryError]
 // if the session is no longer that one, as after a restore.
@@ -102,12 +102,16 @@ func (c *Client) publishing() publish.Publisher {
 // ID returns the client's id, which receivers see as [Command.Client].
 func (c *Client) ID() uint64 { return c.inner.ID() }
 
-// LastSeq returns the last number of the [Session] that was committed when Dial opened it, or 0.
-// The first command that this Client is given has the next.
+// LastSeq returns the last number of the [Session] that was used when Dial opened it, or 0. Each of those is a committed
+// command's, or that of a command in a rejected [Group]. The first command that this Client is given has the next.
 func (c *Client) LastSeq() uint64 { return c.inner.LastSeq() }
 
+// LastRejected returns the last of those numbers that a rejected [Group] has used, or 0. All after it, up to
+// [Client.LastSeq], are committed. So a [Session] that waits for each group's verdict learns one that a crash has lost.
+func (c *Client) LastRejected() uint64 { return c.inner.LastRejected() }
+
 // CheckCommitted returns nil only if commands, as keys and data, begins with the [Client.LastSeq] that the [Session]
-// has committed. Call it before you skip those in an input that may have been changed or replaced.
+// has committed, or had rejected in a [Group]. Call it before you skip those in an input that may have been changed or replaced.
 func (c *Client) CheckCommitted(commands iter.Seq2[string, []byte]) error {
 	earlier, err := c.inner.Earlier()
 	if err != nil {

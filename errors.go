@@ -5,7 +5,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// Every error of a command wraps exactly one of these three. Test with [errors.Is].
+// Every error of a command wraps exactly one of these three, or for a [Group] else [ErrRejected]. Test with [errors.Is].
 var (
 	// ErrRefused means that this submit will never be delivered.
 	ErrRefused = submit.ErrRefused
@@ -13,13 +13,13 @@ var (
 	// an [*UnknownError].
 	ErrUnknown = submit.ErrUnknown
 	// ErrExpired means that the command's number is used, but that the cores can no longer tell
-	// its index: it was sent again so late that the log is trimmed there.
+	// its index: it was sent again so late that the log is trimmed there. A [Group] may have been rejected.
 	ErrExpired = submit.ErrExpired
 )
 
 // Causes, which [ErrRefused] and [ErrUnknown] come with. So does a context's error.
 var (
-	// ErrTooLarge refuses a command of more than [MaxCommandBytes].
+	// ErrTooLarge refuses a command of more than [MaxCommandBytes], or a [Group] of more than [MaxGroupBytes].
 	ErrTooLarge = submit.ErrTooLarge
 	// ErrForgotten ends a Client that the cores no longer know, because it was
 	// idle while very many others registered, or because the cluster went back

@@ -17,6 +17,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
@@ -31,6 +32,7 @@ type submitCommand struct {
 	Timeout time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
 	JSON    bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data, under its key."`
 	Key     argument      `help:"The commands' key, of up to 255 bytes. With --json, that of the lines that have none." placeholder:"KEY"`
+	groupFlags
 	sessionFlags
 	Commands []argument `arg:"" optional:"" sep:"none" help:"The commands. Default: each line of standard input."`
 }
@@ -64,6 +66,12 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var group *v1.SubmitGroupRequest
+	if c.grouped() {
+		if group, err = c.readGroup(ctx, commands); err != nil {
+			return err
+		}
+	}
 	config := submit.Config{Credentials: cluster.credentials, Cores: cluster.cores, StopAtRefusal: true}
 	if err := c.configure(&config); err != nil {
 		return err
@@ -78,6 +86,17 @@ func (c *submitCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	if group != nil {
+		return c.submitGroup(ctx, client, group)
+	}
+	if err := checkNoneRejected(client); err != nil {
+		return err
+	}
+	return c.submitEach(ctx, client, commands)
+}
+
+// submitEach pipelines the commands, and prints their indexes.
+func (c *submitCommand) submitEach(ctx context.Context, client *submit.Client, commands iter.Seq2[keyed, error]) error {
 	s := &submission{client: client, results: make(chan numberedResult, tidewater.RetryWindow)}
 	// Ending input stops the sending. Ending ctx ends the client as well, and so
 	// gives every command its result.
@@ -97,7 +116,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		client.Abandon(cmp.Or(context.Cause(ctx), submit.ErrClosed))
 		close(s.results)
 	}()
-	err = s.print(c.Timeout)
+	err := s.print(c.Timeout)
 	if ctx.Err() != nil {
 		return errors.Join(client.Explain(context.Cause(ctx)), err)
 	}

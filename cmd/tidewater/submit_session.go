@@ -51,7 +51,7 @@ func (c *submitCommand) openSession(ctx context.Context, client *submit.Client) 
 }
 
 func (c *submitCommand) endSession(ctx context.Context, credentials string, cores []string) error {
-	if len(c.Commands) > 0 {
+	if len(c.Commands) > 0 || c.grouped() {
 		return errors.New("--end-session takes no commands")
 	}
 	warning := fmt.Sprintf("The cores will forget which commands the session %s has committed.", *c.EndSession)

@@ -33,3 +33,9 @@ func (p Present) Has(at Position) bool {
 	proof, _ := p.ReadProof() // a damaged proof is no evidence
 	return proof.Lineage != Lineage{} && proof.Lineage.Judge(at).Answer == Same
 }
+
+// Proves reports whether a position names the history's own commands before it. Unlike a reader's, one that
+// would be accepted in any history does not. The history must have reached the position.
+func (l Lineage) Proves(at Position) bool {
+	return at.Index <= 1 || !at.acceptsAny(l.Epoch) && l.Judge(at).Answer == Same
+}

@@ -85,14 +85,14 @@ const (
 	// This attempt was refused before it was logged, for the response's reason.
 	// Each attempt is refused at most once.
 	Verdict_VERDICT_REFUSED Verdict = 2
-	// An attempt of this call came ahead of an earlier number, and was dropped. Index is
-	// the number that was next then.
+	// An attempt of this call came ahead of an earlier number, or a condition waited too long for its turn, and was
+	// dropped. Index is the number that was next then.
 	Verdict_VERDICT_EARLY Verdict = 3
 	// The numbers are used, by commands whose indexes and bytes are no longer known. A group may have been rejected.
 	Verdict_VERDICT_EXPIRED Verdict = 4
 	// The cores do not know the client. An earlier attempt may have been committed.
 	Verdict_VERDICT_FORGOTTEN Verdict = 5
-	// Other bytes were committed under these numbers, so these never are.
+	// Other bytes, or another group or condition, have used some of these numbers, so these are never committed.
 	Verdict_VERDICT_CONFLICT Verdict = 6
 	// The client id belongs to another name.
 	Verdict_VERDICT_FOREIGN Verdict = 7
@@ -104,7 +104,7 @@ const (
 	// The credentials of this call do not allow the key of first_seq, or a key of the group that begins there.
 	// This attempt at it, and at the rest of its request, was refused before it was logged.
 	Verdict_VERDICT_FORBIDDEN Verdict = 10
-	// The group's condition has failed. Its numbers are used, and later commands go on.
+	// The condition of one group has failed. Its numbers are used, and later commands go on.
 	Verdict_VERDICT_REJECTED Verdict = 11
 )
 
@@ -420,7 +420,9 @@ type OpenResponse struct {
 	Turn uint64 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
 	// All numbers up to this one are used, by commits or by rejected groups, and no earlier process can use another.
 	// It is always set.
-	LastSeq       *uint64 `protobuf:"varint,3,opt,name=last_seq,json=lastSeq,proto3,oneof" json:"last_seq,omitempty"`
+	LastSeq *uint64 `protobuf:"varint,3,opt,name=last_seq,json=lastSeq,proto3,oneof" json:"last_seq,omitempty"`
+	// The last of them that a rejected group has used, or 0. All after it are committed.
+	LastRejected  uint64 `protobuf:"varint,4,opt,name=last_rejected,json=lastRejected,proto3" json:"last_rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,13 @@ func (x *OpenResponse) GetTurn() uint64 {
 func (x *OpenResponse) GetLastSeq() uint64 {
 	if x != nil && x.LastSeq != nil {
 		return *x.LastSeq
+	}
+	return 0
+}
+
+func (x *OpenResponse) GetLastRejected() uint64 {
+	if x != nil {
+		return x.LastRejected
 	}
 	return 0
 }
@@ -1522,11 +1531,12 @@ const file_tidewater_v1_submit_proto_rawDesc = "" +
 	"\x06client\x18\x02 \x01(\x04R\x06client\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x12\x1f\n" +
 	"\breplaces\x18\x04 \x01(\x04H\x00R\breplaces\x88\x01\x01B\v\n" +
-	"\t_replaces\"g\n" +
+	"\t_replaces\"\x8c\x01\n" +
 	"\fOpenResponse\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x12\x1e\n" +
-	"\blast_seq\x18\x03 \x01(\x04H\x00R\alastSeq\x88\x01\x01B\v\n" +
+	"\blast_seq\x18\x03 \x01(\x04H\x00R\alastSeq\x88\x01\x01\x12#\n" +
+	"\rlast_rejected\x18\x04 \x01(\x04R\flastRejectedB\v\n" +
 	"\t_last_seq\"\x15\n" +
 	"\x13ListSessionsRequest\"\xb6\x01\n" +
 	"\x14ListSessionsResponse\x12F\n" +

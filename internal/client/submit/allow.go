@@ -23,16 +23,18 @@ func (c *Client) checkAllowed(key string) error {
 	return nil
 }
 
-// forbidden takes a core's word that a link's credentials do not allow a key, which the file did when the
+// forbidden takes a core's word that a link's credentials do not allow one of some keys, which the file did when the
 // command was queued. So the file was renewed. The caller holds the mutex.
-func (c *Client) forbidden(l *link, key string) {
+func (c *Client) forbidden(l *link, keys []string) {
 	if c.credentials == nil {
 		c.fail(identity.ErrKeyNotAllowed)
 		return
 	}
-	if err := c.credentials.Self().Allowed.Check(key); err != nil {
-		c.fail(err)
-		return
+	for _, key := range keys {
+		if err := c.credentials.Self().Allowed.Check(key); err != nil {
+			c.fail(err)
+			return
+		}
 	}
 	l.drop(errRenewed)
 }

@@ -52,7 +52,7 @@ type Config struct {
 
 // Result is how a command ended.
 type Result struct {
-	// Seq is the command's sequence number. It is 0 for a refused command,
+	// Seq is the command's sequence number, or the first of a group's. It is 0 for a refused command,
 	// whose number goes to a later one.
 	Seq uint64
 	// Index is the command's place in the order, if Err is nil.
@@ -204,11 +204,18 @@ func (c *Client) ID() uint64 {
 	return c.id
 }
 
-// LastSeq returns the last number that was committed when the client opened its session.
+// LastSeq returns the last number that was used when the client opened its session.
 func (c *Client) LastSeq() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.lastSeq
+}
+
+// LastRejected returns the last of those numbers that a rejected group has used, or 0.
+func (c *Client) LastRejected() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lastRejected
 }
 
 // Send queues a copy of data, and later calls done, if not nil, exactly once.
@@ -219,8 +226,9 @@ func (c *Client) Send(ctx context.Context, data []byte, done func(Result)) error
 
 // SendKeyed is Send with a key.
 func (c *Client) SendKeyed(ctx context.Context, key string, data []byte, done func(Result)) error {
-	_, err := c.enqueue(ctx, key, data, done)
-	return err
+	cmd, err := c.newCommand(key, data)
+	cmd.done = done
+	return c.enqueue(ctx, cmd, err)
 }
 
 // Submit sends data and waits for its result, or for the end of ctx.
@@ -230,9 +238,15 @@ func (c *Client) Submit(ctx context.Context, data []byte) Result {
 
 // SubmitKeyed is Submit with a key.
 func (c *Client) SubmitKeyed(ctx context.Context, key string, data []byte) Result {
+	cmd, err := c.newCommand(key, data)
+	return c.await(ctx, cmd, err)
+}
+
+// await is enqueue, and waits for the result.
+func (c *Client) await(ctx context.Context, cmd *command, refused error) Result {
 	result := make(chan Result, 1)
-	cmd, err := c.enqueue(ctx, key, data, func(r Result) { result <- r })
-	if err != nil {
+	cmd.done = func(r Result) { result <- r }
+	if err := c.enqueue(ctx, cmd, refused); err != nil {
 		return Result{At: time.Now(), Err: err}
 	}
 	select {
@@ -244,6 +258,7 @@ func (c *Client) SubmitKeyed(ctx context.Context, key string, data []byte) Resul
 	defer c.mu.Unlock()
 	cause := c.explain(whyEnded(ctx))
 	c.refuseIfUnlogged(cmd, cause)
+	c.wakeWriter() // if it was a group, others may have waited behind it
 	if cmd.answered {
 		return cmd.result
 	}
@@ -300,22 +315,28 @@ func (c *Client) Explain(err error) error {
 	return c.explain(err)
 }
 
-func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func(Result)) (*command, error) {
-	cmd, err := &command{key: key, done: done}, CheckCommand(key, data)
+// newCommand returns an entry with a copy of data, and why that is refused, if it is.
+func (c *Client) newCommand(key string, data []byte) (*command, error) {
+	cmd, err := &command{key: key}, CheckCommand(key, data)
 	if err == nil {
 		err = c.checkAllowed(key)
 	}
 	if err == nil {
 		cmd.data = bytes.Clone(data)
 	}
+	return cmd, err
+}
+
+// enqueue puts an entry into the window. Given an error, it only notes the failure.
+func (c *Client) enqueue(ctx context.Context, cmd *command, err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err == nil {
-		err = c.awaitRoom(ctx)
+		err = c.awaitRoom(ctx, cmd.count())
 	}
 	if err != nil {
 		c.window.failed = true
-		return nil, err
+		return err
 	}
 	cmd.queuedAt = time.Since(c.started)
 	c.window.push(cmd)
@@ -323,15 +344,16 @@ func (c *Client) enqueue(ctx context.Context, key string, data []byte, done func
 	if len(c.window.commands) == 1 || c.refusing != nil {
 		c.steer(cmd.queuedAt)
 	}
-	return cmd, nil
+	c.refuseGroups()
+	return nil
 }
 
-// awaitRoom waits until a command may be queued, or returns its refusal.
-func (c *Client) awaitRoom(ctx context.Context) error {
+// awaitRoom waits until an entry of some commands may be queued, or returns its refusal.
+func (c *Client) awaitRoom(ctx context.Context, count uint64) error {
 	if ctx.Err() != nil {
 		return refusal(whyEnded(ctx))
 	}
-	for c.failure == nil && (len(c.finished) >= sequencer.RetryWindow || (c.window.full() && c.refusing == nil)) {
+	for c.failure == nil && (len(c.finished) >= sequencer.RetryWindow || (c.window.full(count) && c.refusing == nil)) {
 		if err := c.wait(ctx); err != nil {
 			return refusal(err)
 		}
@@ -341,7 +363,7 @@ func (c *Client) awaitRoom(ctx context.Context) error {
 		return refusal(c.failure)
 	case c.stopAtRefusal && c.window.failed:
 		return refusal(errFollowsFailure)
-	case c.window.full():
+	case c.window.full(count):
 		return refusal(c.refusing)
 	}
 	return nil

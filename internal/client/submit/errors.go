@@ -78,7 +78,7 @@ func refusal(cause error) error { return fmt.Errorf("%w: %w", ErrRefused, cause)
 func whyEnded(ctx context.Context) error {
 	err, cause := ctx.Err(), context.Cause(ctx)
 	switch {
-	case errors.Is(cause, ErrRefused) || errors.Is(cause, ErrUnknown) || errors.Is(cause, ErrExpired):
+	case errors.Is(cause, ErrRefused) || errors.Is(cause, ErrUnknown) || errors.Is(cause, ErrExpired) || errors.Is(cause, ErrRejected):
 		return fmt.Errorf("%w: %s", err, cause.Error())
 	case errors.Is(cause, err):
 		return cause

@@ -54,6 +54,8 @@ type link struct {
 	// drop ends the connection; it is nil without one.
 	drop  context.CancelCauseFunc
 	state route.State
+	// takesGroups is from the connection's latest response.
+	takesGroups bool
 	// trouble says why the state is not Serving.
 	trouble error
 }
@@ -128,7 +130,7 @@ func (c *Client) lose(l *link, err, cause error, denied func(error)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.hangUp(nil)
-	l.hangUp, l.drop, l.state = nil, nil, route.Down
+	l.hangUp, l.drop, l.state, l.takesGroups = nil, nil, route.Down, false
 	if c.failure != nil {
 		return
 	}
@@ -202,6 +204,7 @@ func (c *Client) write(ctx context.Context, l *link, call Stream) {
 			return
 		}
 		clear(request.Commands)
+		clear(request.Groups)
 		time.Sleep(linger)
 	}
 }
@@ -214,7 +217,7 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 	inUse := c.use == l.place
 	asks := l.ask && (inUse || c.refusing != nil)
 	r.Client, r.Turn, r.Acknowledged = c.id, c.turn, c.window.base-1
-	r.FirstSeq, r.Commands, r.Keys = c.window.cursor, r.Commands[:0], r.Keys[:0]
+	r.FirstSeq, r.Commands, r.Keys, r.Groups = c.window.cursor, r.Commands[:0], r.Keys[:0], r.Groups[:0]
 	r.Ping, r.Withdraw, r.Register, r.Open = l.ping, l.withdraw, false, nil
 	r.TellReceiving = l.ping // Each call begins with one.
 	l.ping, l.withdraw, l.ask = false, false, false
@@ -224,13 +227,13 @@ func (c *Client) fill(l *link, r *v1.PipelineRequest) (linger time.Duration, ok 
 			c.askForID(r)
 		}
 	case inUse:
-		more := c.window.attempt(r)
-		if len(r.Commands) > 0 && !more {
+		more := c.window.attempt(r, l.takesGroups)
+		if len(r.Commands)+len(r.Groups) > 0 && !more {
 			linger = c.linger
 		}
 	case asks:
 		r.FirstSeq = c.window.base
-		c.window.attemptOldest(r)
+		c.window.attemptOldest(r, l.takesGroups)
 	}
-	return linger, r.Ping || r.Withdraw || r.Register || r.Open != nil || len(r.Commands) > 0
+	return linger, r.Ping || r.Withdraw || r.Register || r.Open != nil || len(r.Commands)+len(r.Groups) > 0
 }

@@ -17,9 +17,9 @@ import (
 
 // standing is what a client got when it registered, or opened its session.
 type standing struct {
-	known             bool
-	id, turn, lastSeq uint64
-	sum               sequencer.Sum
+	known                           bool
+	id, turn, lastSeq, lastRejected uint64
+	sum                             sequencer.Sum
 }
 
 // askForID makes a request ask for what the client lacks.
@@ -49,7 +49,7 @@ func (c *Client) takeOpened(now time.Duration, answer *v1.Opened) {
 	switch answer.GetVerdict() {
 	case v1.Verdict_VERDICT_COMMITTED:
 		sum := sequencer.Sum(answer.GetSum())
-		c.takeID(now, standing{true, session.GetClient(), session.GetTurn(), session.GetLastSeq(), sum})
+		c.takeID(now, standing{true, session.GetClient(), session.GetTurn(), session.GetLastSeq(), session.GetLastRejected(), sum})
 	case v1.Verdict_VERDICT_SUPERSEDED:
 		c.replaces, c.askAt = session.GetTurn(), 0
 		c.policy.Answered(now, 0)

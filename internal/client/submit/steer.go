@@ -31,7 +31,8 @@ func (c *Client) steer(now time.Duration) {
 	}
 	work := route.Work{Waiting: !c.known}
 	if c.known && len(c.window.commands) > 0 {
-		work = route.Work{Waiting: true, Since: c.window.commands[0].queuedAt, Bytes: len(c.window.commands[0].data)}
+		oldest := c.window.commands[0]
+		work = route.Work{Waiting: true, Since: oldest.queuedAt, Bytes: len(oldest.data) + oldest.groupBytes}
 	}
 	work.Answered, work.AnsweredBytes = c.window.answered, c.window.answeredBytes
 	plan := c.policy.Plan(now, work)
@@ -57,6 +58,7 @@ func (c *Client) steer(now time.Duration) {
 		c.refuse()
 		plan.Wake = min(plan.Wake, c.askAnyway(now))
 	}
+	c.refuseGroups()
 	// A timer that fires early costs less than moving it at every answer.
 	if c.wakeAt == 0 || plan.Wake < c.wakeAt {
 		c.wakeAt = plan.Wake
@@ -136,6 +138,10 @@ func (c *Client) handle(l *link, response *v1.PipelineResponse) {
 	if l.state != route.Serving {
 		l.trouble = errors.New(response.GetReason())
 	}
+	if l.takesGroups != response.GetTakesGroups() {
+		l.takesGroups = response.GetTakesGroups()
+		l.wake.Raise()
+	}
 	c.policy.Heard(now, l.place, route.Report{
 		Name: l.name, State: l.state, Pong: response.GetPong(), Holding: response.GetHolding(), LastIndex: response.GetLastIndex(),
 		Backlog: time.Duration(response.GetBacklogMicros()) * time.Microsecond, Receiving: response.GetReceiving(),
@@ -174,6 +180,9 @@ func (c *Client) apply(l *link, answer *v1.Answer, at time.Time) (resend bool) {
 		for _, cmd := range commands {
 			cmd.end(answer.GetIndex()+cmd.result.Seq-answer.GetFirstSeq(), nil, at)
 		}
+	case v1.Verdict_VERDICT_REJECTED: // It is an answer, so a session goes on.
+		why := answer.GetRejected()
+		commands[0].end(0, &RejectedError{Reason: why.GetReason(), ChangedIndex: why.GetChangedIndex()}, at)
 	case v1.Verdict_VERDICT_EXPIRED:
 		c.window.failed = true
 		for _, cmd := range commands {
@@ -188,7 +197,7 @@ func (c *Client) apply(l *link, answer *v1.Answer, at time.Time) (resend bool) {
 		for _, cmd := range commands {
 			cmd.attempts--
 		}
-		c.forbidden(l, commands[0].key)
+		c.forbidden(l, commands[0].keys())
 	case v1.Verdict_VERDICT_EARLY:
 		if answer.GetIndex() >= max(c.window.base, c.rewoundTo) {
 			c.rewoundTo = c.window.end()

@@ -1,6 +1,8 @@
 package submit
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -14,12 +16,15 @@ const (
 	fullRequestBytes = 128 << 10
 )
 
-// command is one submitted command, until its result is handed over.
+// command is one submitted command, or a group, until its result is handed over.
 type command struct {
-	key      string
-	data     []byte
-	done     func(Result)
-	queuedAt time.Duration
+	key  string
+	data []byte
+	// group is nil for a plain command.
+	group      *v1.SubmitGroupRequest
+	groupBytes int
+	done       func(Result)
+	queuedAt   time.Duration
 	// attempts counts the sendings that no core has refused. While it is zero
 	// the command is in no log, and cannot get into one.
 	attempts int
@@ -27,7 +32,22 @@ type command struct {
 	result   Result
 }
 
-func (c *command) bytes() int { return len(c.key) + len(c.data) }
+func (c *command) bytes() int { return len(c.key) + len(c.data) + c.groupBytes }
+
+// count returns how many numbers it takes.
+func (c *command) count() uint64 { return uint64(max(1, len(c.group.GetCommands()))) }
+
+// keys returns those that it writes.
+func (c *command) keys() []string {
+	if c.group == nil {
+		return []string{c.key}
+	}
+	var keys []string
+	for _, keyed := range c.group.GetCommands() {
+		keys = append(keys, keyed.GetKey())
+	}
+	return keys
+}
 
 func (c *command) end(index uint64, err error, at time.Time) {
 	if !c.answered {
@@ -39,8 +59,9 @@ func (c *command) end(index uint64, err error, at time.Time) {
 // base without a hole.
 type window struct {
 	commands []*command
-	bytes    int
-	base     uint64
+	// groups counts those among them, and numbers their commands.
+	bytes, groups int
+	base, numbers uint64
 	// cursor is the next to send to the core in use, from base to end.
 	cursor uint64
 	// answered counts the commands that have left at the front.
@@ -49,70 +70,101 @@ type window struct {
 	failed bool
 }
 
-func (w *window) end() uint64 { return w.base + uint64(len(w.commands)) }
+func (w *window) end() uint64 { return w.base + w.numbers }
 
-func (w *window) full() bool {
-	return len(w.commands) >= sequencer.RetryWindow || w.bytes >= maxWindowBytes
+// full reports whether an entry of some commands has to wait.
+func (w *window) full(count uint64) bool {
+	return w.numbers+count > sequencer.RetryWindow || w.bytes >= maxWindowBytes
 }
 
 // startAt numbers the commands, none of which was sent.
 func (w *window) startAt(first uint64) {
 	w.base, w.cursor = first, first
-	for i, c := range w.commands {
-		c.result.Seq = first + uint64(i)
+	renumber(w.commands, first)
+}
+
+func renumber(commands []*command, seq uint64) {
+	for _, c := range commands {
+		c.result.Seq = seq
+		seq += c.count()
 	}
 }
 
 func (w *window) push(c *command) {
 	c.result.Seq = w.end()
 	w.commands = append(w.commands, c)
-	w.bytes += c.bytes()
+	w.bytes, w.numbers = w.bytes+c.bytes(), w.numbers+c.count()
+	if c.group != nil {
+		w.groups++
+	}
 }
 
-// span returns those of count commands from first on that the window holds.
+// forget frees what an entry holds, as it leaves.
+func (w *window) forget(c *command) {
+	w.bytes, w.numbers = w.bytes-c.bytes(), w.numbers-c.count()
+	if c.group != nil {
+		w.groups--
+	}
+	c.data, c.group = nil, nil
+}
+
+// place returns that of the first entry that begins at a number or after it.
+func (w *window) place(seq uint64) int {
+	if w.groups == 0 {
+		return int(min(max(seq, w.base), w.end()) - w.base)
+	}
+	i, _ := slices.BinarySearchFunc(w.commands, seq, func(c *command, seq uint64) int { return cmp.Compare(c.result.Seq, seq) })
+	return i
+}
+
+// span returns the entries that begin among count numbers from first on.
 func (w *window) span(first, count uint64) []*command {
-	clip := func(seq uint64) uint64 { return min(max(seq, w.base), w.end()) - w.base }
-	return w.commands[clip(first):clip(max(first+count, first))]
+	return w.commands[w.place(first):w.place(max(first+count, first))]
 }
 
-// attempt fills a request with unsent commands, and reports whether
+// attempt fills a request with unsent commands, and then with groups if the core takes those. It reports whether
 // more are left.
-func (w *window) attempt(r *v1.PipelineRequest) (more bool) {
-	first, end, keyed := w.cursor, w.end(), false
-	for bytes := 0; w.cursor < end && bytes < fullRequestBytes; w.cursor++ {
-		c := w.commands[w.cursor-w.base]
+func (w *window) attempt(r *v1.PipelineRequest, takesGroups bool) (more bool) {
+	unsent, keyed, bytes := w.commands[w.place(w.cursor):], false, 0
+	for _, c := range unsent {
+		if bytes >= fullRequestBytes || c.group == nil && len(r.Groups) > 0 || c.group != nil && !takesGroups {
+			break
+		}
+		if c.group != nil {
+			r.Groups = append(r.Groups, c.group)
+		} else {
+			r.Commands = append(r.Commands, c.data)
+		}
 		c.attempts++
-		r.Commands = append(r.Commands, c.data)
-		bytes += c.bytes()
-		keyed = keyed || c.key != ""
+		w.cursor, bytes, keyed = w.cursor+c.count(), bytes+c.bytes(), keyed || c.key != ""
 	}
 	if keyed {
-		for _, c := range w.span(first, w.cursor-first) {
+		for _, c := range unsent[:len(r.Commands)] {
 			r.Keys = append(r.Keys, c.key)
 		}
 	}
-	return w.cursor < end
+	return w.cursor < w.end()
 }
 
 // attemptOldest fills a request with the oldest commands, sent or not.
-func (w *window) attemptOldest(r *v1.PipelineRequest) {
+func (w *window) attemptOldest(r *v1.PipelineRequest, takesGroups bool) {
 	cursor := w.cursor
 	w.cursor = w.base
-	w.attempt(r)
+	w.attempt(r, takesGroups)
 	w.cursor = cursor
 }
 
 // shiftAnswered moves the answered commands at the front to a list.
 func (w *window) shiftAnswered(to []*command) []*command {
 	for len(w.commands) > 0 && w.commands[0].answered {
-		to = append(to, w.commands[0])
+		c := w.commands[0]
+		to = append(to, c)
 		w.answered++
-		w.answeredBytes += uint64(w.commands[0].bytes())
-		w.bytes -= w.commands[0].bytes()
-		w.commands[0].data = nil
+		w.answeredBytes += uint64(c.bytes())
+		w.base += c.count()
+		w.forget(c)
 		w.commands[0] = nil
 		w.commands = w.commands[1:]
-		w.base++
 	}
 	w.cursor = max(w.cursor, w.base)
 	return to
@@ -130,16 +182,14 @@ func (w *window) unlogged() []*command {
 }
 
 // moveLast moves the unlogged command that is n from the back to the back, and gives
-// each of those behind it the number before.
+// those behind it the numbers from its own on.
 func (w *window) moveLast(n int) {
-	i := len(w.commands) - n
-	c := w.commands[i]
+	tail := w.commands[len(w.commands)-n:]
+	c := tail[0]
 	w.cursor = min(w.cursor, c.result.Seq)
-	for ; i+1 < len(w.commands); i++ {
-		next := w.commands[i+1]
-		next.result.Seq, c.result.Seq = c.result.Seq, next.result.Seq
-		w.commands[i], w.commands[i+1] = next, c
-	}
+	copy(tail, tail[1:])
+	tail[n-1] = c
+	renumber(tail, c.result.Seq)
 }
 
 // refuse moves the last n commands, which must be unlogged, to a list. Later
@@ -149,8 +199,8 @@ func (w *window) refuse(n int, cause error, at time.Time, to []*command) []*comm
 	for _, c := range w.commands[keep:] {
 		w.failed = true
 		c.answered, c.result = true, Result{At: at, Err: err}
-		w.bytes -= c.bytes()
-		to, c.data = append(to, c), nil
+		w.forget(c)
+		to = append(to, c)
 	}
 	clear(w.commands[keep:])
 	w.commands = w.commands[:keep]

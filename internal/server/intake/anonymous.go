@@ -36,12 +36,12 @@ type standIn struct {
 
 func (s standIn) idle() bool { return time.Since(s.usedAt) > anonymousIdle+maxUnaryWait }
 
-func (a *anonymous) submit(ctx context.Context, in *Intake, name, key string, data []byte) (uint64, submit.Result) {
+func (a *anonymous) submit(in *Intake, name string, with func(*submit.Client) submit.Result) (uint64, submit.Result) {
 	client, err := a.get(in, name)
 	if err != nil {
 		return 0, submit.Result{Err: fmt.Errorf("%w: %w", submit.ErrRefused, err)}
 	}
-	result := client.SubmitKeyed(ctx, key, data)
+	result := with(client)
 	if errors.Is(result.Err, submit.ErrForgotten) || errors.Is(result.Err, submit.ErrConflict) {
 		a.mu.Lock()
 		defer a.mu.Unlock()

@@ -25,7 +25,9 @@ const (
 type unanswered struct {
 	digest sequencer.Digest
 	// attempts counts those that were not refused, and due those of them that have no verdict.
-	attempts, due int
+	attempts, due int32
+	// size is that of its group, or 0 without one, and place how many of the group come before it.
+	size, place uint8
 }
 
 func digestsOf(keys keys, commands [][]byte) []sequencer.Digest {
@@ -36,18 +38,33 @@ func digestsOf(keys keys, commands [][]byte) []sequencer.Digest {
 	return digests
 }
 
-// expect notes an attempt at commands with consecutive numbers.
-func (s *caller) expect(first uint64, digests []sequencer.Digest) error {
+// expectAll notes an attempt at a request's plain commands, and at its groups.
+func (s *caller) expectAll(first uint64, plain []sequencer.Digest, groups []group) error {
+	err := s.expect(first, plain, false)
+	first += uint64(len(plain))
+	for i := 0; i < len(groups) && err == nil; i++ {
+		err = s.expect(first, groups[i].digests, true)
+		first += uint64(len(groups[i].digests))
+	}
+	return err
+}
+
+// expect notes an attempt at commands with consecutive numbers, which may be one group.
+func (s *caller) expect(first uint64, digests []sequencer.Digest, isGroup bool) error {
 	if s.sent == nil {
 		s.sent = map[uint64]unanswered{}
 	}
 	for i, digest := range digests {
 		seq := first + uint64(i)
 		earlier, again := s.sent[seq]
+		next := unanswered{digest: digest, attempts: earlier.attempts + 1, due: earlier.due + 1}
+		if isGroup {
+			next.size, next.place = uint8(len(digests)), uint8(i)
+		}
 		if again && earlier.digest != digest {
 			return connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("this call has sent other bytes under seq %d", seq))
 		}
-		s.sent[seq] = unanswered{digest, earlier.attempts + 1, earlier.due + 1}
+		s.sent[seq] = next
 		if s.due++; !again {
 			s.holder.unanswered++
 		}
@@ -56,14 +73,17 @@ func (s *caller) expect(first uint64, digests []sequencer.Digest) error {
 	return nil
 }
 
-// settle returns a command, if the caller waits for it, and ends that wait.
-func (s *caller) settle(seq uint64) (command unanswered, sent bool) {
-	if command, sent = s.sent[seq]; sent {
-		delete(s.sent, seq)
-		s.holder.unanswered--
-		s.due -= command.due
+// settle ends the wait for a command, if there is one.
+func (s *caller) settle(seq uint64) {
+	if command, sent := s.sent[seq]; sent {
+		s.forget(seq, command)
 	}
-	return command, sent
+}
+
+func (s *caller) forget(seq uint64, command unanswered) {
+	delete(s.sent, seq)
+	s.holder.unanswered--
+	s.due -= int(command.due)
 }
 
 // judged notes a verdict on one attempt at a command that another may yet get committed.
@@ -94,9 +114,9 @@ func (in *Intake) hear(s *caller, o *sequencer.Outcome) {
 		if o.Seq < end {
 			in.search(s.holder.id, *o)
 		}
-	case o.Verdict.Used():
-		for seq := o.Seq; seq < end; seq++ {
-			s.used(seq, o)
+	case o.Verdict.Used(), o.Verdict == sequencer.Overlapping && o.Call == s.call:
+		for seq := o.Seq; seq < end; {
+			seq = s.used(seq, o)
 		}
 	case o.Call == s.call:
 		for seq := o.Seq; seq < end; seq++ {
@@ -110,26 +130,40 @@ func (in *Intake) hear(s *caller, o *sequencer.Outcome) {
 	}
 }
 
-// used answers a command whose number is used. It is acknowledged if the caller sent those very bytes.
-func (s *caller) used(seq uint64, o *sequencer.Outcome) {
-	own, sent := s.settle(seq)
+// used answers a command whose number is used, and returns the next number to look at. The command is
+// acknowledged if the caller sent those very bytes.
+func (s *caller) used(seq uint64, o *sequencer.Outcome) (next uint64) {
+	own, sent := s.sent[seq]
 	if !sent {
-		return
+		return seq + 1
 	}
 	verdict, index := v1.Verdict_VERDICT_COMMITTED, o.Index+seq-o.Seq
-	if o.Verdict == sequencer.Expired {
+	switch {
+	case o.Verdict == sequencer.Expired:
 		verdict, index = v1.Verdict_VERDICT_EXPIRED, 0
-	} else if o.Digests[seq-o.Seq] != own.digest {
+	case o.Verdict == sequencer.Overlapping || o.Digests[seq-o.Seq] != own.digest:
 		verdict, index = v1.Verdict_VERDICT_CONFLICT, 0
+	case o.Verdict == sequencer.Rejected:
+		verdict, index = v1.Verdict_VERDICT_REJECTED, 0
 	}
+	if own.size > 0 {
+		return s.answerGroup(seq, own, verdict, o)
+	}
+	s.forget(seq, own)
+	s.answerUsed(verdict, seq, 1, index)
+	return seq + 1
+}
+
+// answerUsed adds to the last answer, if it follows on.
+func (s *caller) answerUsed(verdict v1.Verdict, first, count, index uint64) {
 	if answers := s.next.GetAnswers(); len(answers) > 0 {
 		last := answers[len(answers)-1]
-		if last.Verdict == verdict && last.FirstSeq+last.Count == seq && (index == 0 || last.Index+last.Count == index) {
-			last.Count++
+		if last.Verdict == verdict && last.FirstSeq+last.Count == first && (index == 0 || last.Index+last.Count == index) {
+			last.Count += count
 			return
 		}
 	}
-	s.answer(&v1.Answer{Verdict: verdict, FirstSeq: seq, Count: 1, Index: index})
+	s.answer(&v1.Answer{Verdict: verdict, FirstSeq: first, Count: count, Index: index})
 }
 
 func (s *caller) answer(a *v1.Answer) {

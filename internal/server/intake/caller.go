@@ -138,7 +138,7 @@ func (in *Intake) dropQueued(s *caller, verdict v1.Verdict) {
 		return
 	}
 	for _, r := range slices.Concat(in.queue.remove(s.client, s), in.removeHeld(s)) {
-		s.drop(verdict, r.firstSeq, len(r.commands))
+		s.drop(verdict, r.firstSeq, r.count())
 	}
 }
 
@@ -150,11 +150,11 @@ func validate(r *v1.PipelineRequest) error {
 	}
 	commands := r.GetCommands()
 	switch {
-	case len(commands) == 0:
+	case len(commands)+len(r.GetGroups()) == 0:
 		return nil
 	case r.GetClient() == 0 || r.GetFirstSeq() == 0 || r.GetFirstSeq() > math.MaxInt64:
 		return errors.New("commands need a client id from Register or Open, and a sequence number from 1")
-	case len(commands) > sequencer.RetryWindow:
+	case len(commands)+countCommands(r.GetGroups()) > sequencer.RetryWindow:
 		return submit.ErrTooManyCommands
 	case len(r.GetKeys()) != 0 && len(r.GetKeys()) != len(commands):
 		return errors.New("a request has no keys, or one for each command")
@@ -164,17 +164,30 @@ func validate(r *v1.PipelineRequest) error {
 			return err
 		}
 	}
+	for _, g := range r.GetGroups() {
+		if g.GetClient()|g.GetSeq()|g.GetTurn() != 0 {
+			return errors.New("a group in a pipeline has no client, seq or turn of its own")
+		}
+		if err := submit.CheckGroup(g); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// countAllowed returns how many of a request's commands come before the first that the caller may not submit.
-func (s *caller) countAllowed(r *v1.PipelineRequest) int {
+// allowedOf returns those of a request's commands and groups that come before the first that the caller may not submit.
+func (s *caller) allowedOf(r *v1.PipelineRequest) (commands int, groups []*v1.SubmitGroupRequest) {
 	for i := 0; s.allowed != "" && i < len(r.GetCommands()); i++ {
 		if s.allowed.Check(keys(r.GetKeys()).at(i)) != nil {
-			return i
+			return i, nil
 		}
 	}
-	return len(r.GetCommands())
+	for i, g := range r.GetGroups() {
+		if s.checkAllowed(g) != nil {
+			return len(r.GetCommands()), r.GetGroups()[:i]
+		}
+	}
+	return len(r.GetCommands()), r.GetGroups()
 }
 
 // accept takes in a request. It waits while the client's line is too long,
@@ -185,13 +198,59 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	client, commands := stream.ClientID(r.GetClient()), r.GetCommands()
-	allowed := s.countAllowed(r)
-	digests := digestsOf(r.GetKeys(), commands[:allowed])
+	allowed, allowedGroups := s.allowedOf(r)
+	digests, groups := digestsOf(r.GetKeys(), commands[:allowed]), groupsOf(allowedGroups)
+	count, all := allowed+countCommands(allowedGroups), len(commands)+countCommands(r.GetGroups())
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !kept {
 		defer in.queue.memory.giveBack(s)
 	}
+	in.heed(s, r)
+	if len(r.GetGroups()) > 0 && !in.applied.takesGroups {
+		return errNotFinalized()
+	}
+	if count < all && !s.ended {
+		s.answer(&v1.Answer{Verdict: v1.Verdict_VERDICT_FORBIDDEN, FirstSeq: r.GetFirstSeq() + uint64(count), Count: uint64(all - count)})
+	}
+	commands = slices.Delete(commands, allowed, len(commands))
+	if count == 0 {
+		return nil
+	}
+	if s.client != 0 && (s.client != client || s.turn != r.GetTurn()) {
+		return connect.NewError(connect.CodeInvalidArgument, errors.New("one call carries one client and one turn"))
+	}
+	s.client, s.turn = client, r.GetTurn()
+	if err := in.awaitRoom(ctx, s); err != nil || s.ended {
+		return err
+	}
+	if err := in.judge(ctx, groups, !kept); err != nil || s.ended {
+		return err
+	}
+	if s.holder.unanswered >= holderUnanswered && len(s.sent) >= floorAnswers {
+		in.withdraw(s)
+		s.response().Resend = true
+	}
+	if err := in.listen(s); err != nil {
+		return err
+	}
+	if err := s.expectAll(r.GetFirstSeq(), digests, groups); err != nil {
+		return err
+	}
+	origin := sequencer.Origin{
+		Client: client, Name: s.name, From: s.holder.id, Turn: s.turn, Call: s.call, Acknowledged: r.GetAcknowledged(),
+	}
+	if in.state.refuses() {
+		in.refuse(s, origin, r.GetFirstSeq(), count)
+		return nil
+	}
+	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands, keys: r.GetKeys(), origin: &origin}
+	in.admitAll(ctx, queued, groups, !kept && s.claimed > 0)
+	return nil
+}
+
+// heed does what a request asks for, apart from its commands.
+func (in *Intake) heed(s *caller, r *v1.PipelineRequest) {
 	s.received(r.GetTellReceiving())
 	if r.GetWithdraw() {
 		in.withdraw(s)
@@ -202,44 +261,26 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 	if (r.GetRegister() || r.GetOpen() != nil) && !s.ended {
 		in.register(s, r)
 	}
-	if allowed < len(commands) && !s.ended {
-		first, count := r.GetFirstSeq()+uint64(allowed), uint64(len(commands)-allowed)
-		s.answer(&v1.Answer{Verdict: v1.Verdict_VERDICT_FORBIDDEN, FirstSeq: first, Count: count})
+}
+
+// admitAll admits a request's plain commands, if it has any, and then its groups. If they take over the
+// caller's claim, each has its own part.
+func (in *Intake) admitAll(ctx context.Context, plain run, groups []group, claims bool) {
+	s, seq := plain.from, plain.firstSeq+uint64(len(plain.commands))
+	if len(plain.commands) > 0 {
+		if claims {
+			plain.claimed, s.claimed = s.claimed, 0
+		}
+		in.admit(ctx, plain)
 	}
-	commands = slices.Delete(commands, allowed, len(commands))
-	if len(commands) == 0 {
-		return nil
+	for i := range groups {
+		r := run{from: s, firstSeq: seq, commands: [][]byte{nil}, origin: plain.origin, group: &groups[i]}
+		if seq += uint64(r.count()); claims {
+			r.claimed = r.bytes()
+			in.queue.memory.charge(s.holder, r.claimed)
+		}
+		in.admit(ctx, r)
 	}
-	if s.client != 0 && (s.client != client || s.turn != r.GetTurn()) {
-		return connect.NewError(connect.CodeInvalidArgument, errors.New("one call carries one client and one turn"))
-	}
-	s.client, s.turn = client, r.GetTurn()
-	if err := in.awaitRoom(ctx, s); err != nil || s.ended {
-		return err
-	}
-	if s.holder.unanswered >= holderUnanswered && len(s.sent) >= floorAnswers {
-		in.withdraw(s)
-		s.response().Resend = true
-	}
-	if err := in.listen(s); err != nil {
-		return err
-	}
-	if err := s.expect(r.GetFirstSeq(), digests); err != nil {
-		return err
-	}
-	origin := sequencer.Origin{
-		Client: client, Name: s.name, From: s.holder.id, Turn: s.turn, Call: s.call, Acknowledged: r.GetAcknowledged(),
-	}
-	if in.state.refuses() {
-		in.refuse(s, origin, r.GetFirstSeq(), len(commands))
-		return nil
-	}
-	queued := run{from: s, firstSeq: r.GetFirstSeq(), commands: commands, keys: r.GetKeys(), origin: &origin}
-	if !kept {
-		queued.claimed, s.claimed = s.claimed, 0
-	}
-	in.admit(ctx, queued)
-	return nil
 }
 
 // listen sees to it that a caller gets its client's outcomes.
@@ -298,6 +339,7 @@ func (in *Intake) await(ctx context.Context, s *caller, finished <-chan struct{}
 		s.sending = len(r.GetAnswers())
 		if r != nil {
 			r.State, r.Reason, r.LastIndex, r.Holding = in.state.kind, in.state.reason, in.lastIndex, s.holding
+			r.TakesGroups = in.applied.takesGroups
 			r.Receiving = r.GetReceiving() || s.isExcused()
 			r.BacklogMicros = uint64(in.queue.backlog().Microseconds())
 			if s.toldCores != in.coresCount {

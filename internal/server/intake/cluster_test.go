@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"tidewater.example/tidewater/internal/base/codec"
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/consensus/sequencer"
@@ -20,6 +21,9 @@ import (
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// epoch is that of every cluster.
+var epoch = stream.Epoch{Number: 1 << 40}
 
 // cluster is real intakes and a real sequencer, with the test in place of agreement.
 type cluster struct {
@@ -35,6 +39,8 @@ type cluster struct {
 	// repairedAt is until when all others are damaged.
 	repairedAt time.Time
 	log        []stream.Command // the command of index i is at i-1
+	// unheard counts the cores, from the first on, that are told of no new block. reads counts the read indexes.
+	unheard, reads int
 }
 
 func newCluster(t testing.TB, cores int, limits sequencer.Limits) *cluster {
@@ -63,6 +69,12 @@ func (c *cluster) core() intake.Core {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			return c.sequencer.Sessions(owner)
+		},
+		ReadIndex: func(context.Context) (current.Index, error) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.reads++
+			return current.IndexAt(c.sequencer.LastIndex(), epoch, c.sequencer.Last(), c.sequencer.LastProof()), nil
 		},
 		ReadBlock: func(number uint64) (stream.Block, error) {
 			c.mu.Lock()
@@ -109,7 +121,10 @@ func (c *cluster) order(batches ...[]byte) {
 	for _, command := range cut.Block().Commands {
 		c.log = append(c.log, command)
 	}
-	for _, in := range c.cores {
+	for i, in := range c.cores {
+		if i >= c.unheard {
+			in.SetLast(epoch, c.sequencer.Last())
+		}
 		in.Resolve(outcomes, false)
 	}
 }

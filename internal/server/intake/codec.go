@@ -31,29 +31,38 @@ func (protoCodec) Unmarshal(data []byte, message any) error {
 type jsonCodec struct{ rpc.JSON }
 
 func (c jsonCodec) Unmarshal(data []byte, message any) error {
-	if _, is := message.(*v1.PipelineRequest); is && hasLongerList(data, sequencer.RetryWindow) {
-		return submit.ErrTooManyCommands
+	switch message.(type) {
+	case *v1.PipelineRequest:
+		if hasTooMany(data, sequencer.RetryWindow) {
+			return submit.ErrTooManyCommands
+		}
+	case *v1.SubmitGroupRequest:
+		if hasTooMany(data, sequencer.RetryWindow) {
+			return submit.ErrLongGroup
+		}
 	}
 	return c.JSON.Unmarshal(data, message)
 }
 
-// hasLongerList reports whether JSON has a list of more than so many strings.
-func hasLongerList(data []byte, most int) bool {
+// hasTooMany reports whether JSON has a list of more than so many strings, or more values in all than a request
+// of so many commands can.
+func hasTooMany(data []byte, most int) bool {
+	const valuesPerCommand = 16 // a group of one command has every field, and a key to check
 	if bytes.Count(data, []byte(",")) < most {
 		return false
 	}
-	inString, commas := false, 0
-	for i := 0; i < len(data) && commas < most; i++ {
+	inString, inList, inAll := false, 0, 0
+	for i := 0; i < len(data) && inList < most; i++ {
 		switch {
 		case data[i] == '\\':
 			i++
 		case data[i] == '"':
 			inString = !inString
 		case data[i] == ',' && !inString:
-			commas++
+			inList, inAll = inList+1, inAll+1
 		case (data[i] == '[' || data[i] == ']') && !inString:
-			commas = 0
+			inList = 0
 		}
 	}
-	return commas >= most
+	return inList >= most || inAll >= valuesPerCommand*most
 }

@@ -120,7 +120,7 @@ func (in *Intake) Waiting() int {
 // keep their order. The batch is over maxBytes only if it is a single entry.
 func (in *Intake) Take(maxBytes int) []byte {
 	in.mu.Lock()
-	entries, floor := in.queue.take(maxBytes), in.clientFloor
+	entries, floor := in.queue.take(maxBytes, &in.applied), in.clientFloor
 	in.mu.Unlock()
 	if len(entries) == 0 {
 		return nil

@@ -52,8 +52,7 @@ func (in *Intake) NoteBlock(bytes int) {
 // admit queues a run, or holds it if it has only large commands, and its call can wait.
 func (in *Intake) admit(ctx context.Context, r run) {
 	l, s := &in.large, r.from
-	hasSmall := slices.ContainsFunc(r.commands, func(data []byte) bool { return len(data) <= spacing.LargeBytes })
-	if hasSmall || !canWait(ctx) || len(s.holder.claims) > 0 {
+	if !r.isLarge() || !canWait(ctx) || len(s.holder.claims) > 0 {
 		in.releaseClient(s)
 		in.enqueue(r)
 		return

@@ -46,7 +46,7 @@ func (in *Intake) answerOpening(o *sequencer.Outcome) {
 	} else {
 		s.response().Opened = &v1.Opened{
 			Verdict: verdicts[o.Verdict], Replaces: s.opening.Replaces, Sum: uint64(o.Sum),
-			Session: &v1.OpenResponse{Client: uint64(o.Client), Turn: o.Turn, LastSeq: new(o.Index)},
+			Session: &v1.OpenResponse{Client: uint64(o.Client), Turn: o.Turn, LastSeq: new(o.Index), LastRejected: o.LastRejected},
 		}
 	}
 	in.endRegistration(s)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/consensus/sequencer"
+	"tidewater.example/tidewater/internal/consensus/spacing"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -29,7 +30,8 @@ func (k keys) at(i int) string {
 	return k[i]
 }
 
-// run is commands with consecutive numbers, from one request. An opening has one empty command in its place.
+// run is commands with consecutive numbers, from one request. An opening or a group has one empty command
+// in its place.
 type run struct {
 	from     *caller
 	firstSeq uint64
@@ -37,6 +39,7 @@ type run struct {
 	keys     keys
 	origin   *sequencer.Origin
 	opening  *sequencer.Opening
+	group    *group
 	// claimed is released when the last command leaves the queue.
 	claimed int
 }
@@ -49,7 +52,26 @@ func (r *run) bytes() int {
 	return n
 }
 
+// count returns how many numbers it takes.
+func (r *run) count() int {
+	if r.group != nil {
+		return len(r.group.Commands)
+	}
+	return len(r.commands)
+}
+
+// isLarge reports a run of only large entries.
+func (r *run) isLarge() bool {
+	if r.group != nil {
+		return r.group.bytes > spacing.LargeBytes
+	}
+	return !slices.ContainsFunc(r.commands, func(data []byte) bool { return len(data) <= spacing.LargeBytes })
+}
+
 func (r *run) entryBytes(i int) int {
+	if r.group != nil {
+		return r.group.bytes
+	}
 	return len(r.keys.at(i)) + len(r.commands[i]) + sequencer.EntryOverhead
 }
 
@@ -178,7 +200,7 @@ func (h *holder) next() (l *line, size int) {
 }
 
 // take removes at least one entry, if any waits, and as many as fit in maxBytes.
-func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
+func (q *queue) take(maxBytes int, now *applied) (entries []sequencer.Submitted) {
 	var origin *sequencer.Origin
 	for taken := sequencer.EntryOverhead; len(q.round) > 0; {
 		h := q.round[0]
@@ -192,6 +214,9 @@ func (q *queue) take(maxBytes int) (entries []sequencer.Submitted) {
 		entry := sequencer.Submitted{Origin: r.origin, Seq: r.firstSeq, Data: r.commands[0], Opening: r.opening}
 		if len(r.keys) > 0 {
 			entry.Key = []byte(r.keys[0])
+		}
+		if r.group != nil {
+			entry.Group = now.stamp(r.group)
 		}
 		taken += entry.Bytes()
 		if r.opening == nil && !r.origin.Continues(origin) {

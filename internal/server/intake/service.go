@@ -161,10 +161,18 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 	if client == 0 && seq == 0 && request.Msg.GetTurn() == 0 {
 		return v.submitAnonymously(ctx, key, data)
 	}
-	var answer *v1.Answer
-	attempt := &v1.PipelineRequest{
+	answer, err := v.verdictOn(ctx, &v1.PipelineRequest{
 		Client: client, Turn: request.Msg.GetTurn(), FirstSeq: seq, Commands: [][]byte{data}, Keys: []string{key},
+	})
+	if err != nil {
+		return nil, err
 	}
+	return connect.NewResponse(&v1.SubmitResponse{Index: answer.GetIndex(), Client: client, Seq: seq}), nil
+}
+
+// verdictOn makes an attempt at one command or group. Without an error, that is committed or rejected.
+func (v service) verdictOn(ctx context.Context, attempt *v1.PipelineRequest) (answer *v1.Answer, _ error) {
+	seq := attempt.GetFirstSeq()
 	r, err := v.exchange(ctx, attempt, func(r *v1.PipelineResponse) bool {
 		for _, a := range r.GetAnswers() {
 			if a.GetVerdict() != v1.Verdict_VERDICT_WITHDRAWN {
@@ -177,9 +185,12 @@ func (v service) Submit(ctx context.Context, request *connect.Request[v1.SubmitR
 		return nil, err
 	}
 	switch answer.GetVerdict() {
-	case v1.Verdict_VERDICT_COMMITTED:
-		return connect.NewResponse(&v1.SubmitResponse{Index: answer.GetIndex(), Client: client, Seq: seq}), nil
+	case v1.Verdict_VERDICT_COMMITTED, v1.Verdict_VERDICT_REJECTED:
+		return answer, nil
 	case v1.Verdict_VERDICT_EARLY:
+		if answer.GetIndex() == seq {
+			return nil, connect.NewError(connect.CodeAborted, errors.New("the condition waited too long for its turn; send it again"))
+		}
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("seq %d came ahead of its turn; send %d first", seq, answer.GetIndex()))
 	case v1.Verdict_VERDICT_EXPIRED:
 		return nil, connect.NewError(connect.CodeOutOfRange, submit.ErrExpired)
@@ -238,16 +249,24 @@ func (v service) submitAnonymously(
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxUnaryWait)
 	defer cancel()
-	client, result := v.in.anonymous.submit(ctx, v.in, visitOf(ctx).caller.name, key, data)
+	client, result := v.in.anonymous.submit(v.in, visitOf(ctx).caller.name, func(c *submit.Client) submit.Result {
+		return c.SubmitKeyed(ctx, key, data)
+	})
+	if result.Err != nil {
+		return nil, anonymousError(result.Err)
+	}
+	return connect.NewResponse(&v1.SubmitResponse{Index: result.Index, Client: client, Seq: result.Seq}), nil
+}
+
+// anonymousError returns a call's error for one of the core's own client.
+func anonymousError(err error) error {
 	switch {
-	case result.Err == nil:
-		return connect.NewResponse(&v1.SubmitResponse{Index: result.Index, Client: client, Seq: result.Seq}), nil
-	case errors.Is(result.Err, submit.ErrTooLarge), errors.Is(result.Err, stream.ErrBadKey):
-		return nil, connect.NewError(connect.CodeInvalidArgument, result.Err)
-	case errors.Is(result.Err, submit.ErrRefused):
-		return nil, rpc.Refusal(connect.CodeResourceExhausted, result.Err)
+	case errors.Is(err, submit.ErrTooLarge), errors.Is(err, stream.ErrBadKey):
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, submit.ErrRefused):
+		return rpc.Refusal(connect.CodeResourceExhausted, err)
 	default:
-		return nil, connect.NewError(connect.CodeUnavailable, result.Err)
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
 }
 

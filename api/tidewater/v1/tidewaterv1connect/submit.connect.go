@@ -88,7 +88,7 @@ type SubmitServiceClient interface {
 	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// SubmitGroup commits some commands under consecutive indexes, or none. A group whose condition fails is
-	// rejected, which is an answer and no error. Sent again, a group gets its first verdict.
+	// rejected, which is an answer and no error. Sent again, with the same condition, a group gets its first verdict.
 	//
 	// The errors are those of Submit, and these also say that this attempt will never be delivered:
 	//
@@ -242,7 +242,7 @@ type SubmitServiceHandler interface {
 	// are no longer known. After any other error the command may yet be delivered.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error)
 	// SubmitGroup commits some commands under consecutive indexes, or none. A group whose condition fails is
-	// rejected, which is an answer and no error. Sent again, a group gets its first verdict.
+	// rejected, which is an answer and no error. Sent again, with the same condition, a group gets its first verdict.
 	//
 	// The errors are those of Submit, and these also say that this attempt will never be delivered:
 	//

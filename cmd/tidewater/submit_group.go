@@ -1,0 +1,133 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"strconv"
+
+	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
+	"tidewater.example/tidewater/internal/client/submit"
+)
+
+// rejectedStatus is the exit status after a condition has failed.
+const rejectedStatus = 3
+
+type groupFlags struct {
+	Together       bool       `help:"Commit all commands under consecutive indexes, or none: up to 128, of 1 MiB in all."`
+	UnchangedSince *string    `help:"As --together, and only if no command since this position has one of their keys. Otherwise exit 3. \"get --json\" prints a position." placeholder:"POSITION"`
+	Check          []argument `help:"A further key that must be unchanged. It may be repeated." placeholder:"KEY" sep:"none"`
+}
+
+func (f *groupFlags) grouped() bool { return f.Together || f.UnchangedSince != nil || len(f.Check) > 0 }
+
+// emptyGroup returns a group that has only the condition, if there is one.
+func (f *groupFlags) emptyGroup() (*v1.SubmitGroupRequest, error) {
+	group := new(v1.SubmitGroupRequest)
+	if f.UnchangedSince == nil {
+		if len(f.Check) > 0 {
+			return nil, errors.New("--check needs --unchanged-since")
+		}
+		return group, nil
+	}
+	at, err := tidewater.ParsePosition(*f.UnchangedSince)
+	if err != nil {
+		return nil, fmt.Errorf("--unchanged-since: %w", err)
+	}
+	group.UnchangedSince = &v1.Position{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}
+	for _, key := range f.Check {
+		group.Check = append(group.Check, string(key))
+	}
+	return group, nil
+}
+
+// readGroup returns the whole input as a group. It stops reading at the first command past a limit.
+func (f *groupFlags) readGroup(ctx context.Context, commands iter.Seq2[keyed, error]) (*v1.SubmitGroupRequest, error) {
+	group, err := f.emptyGroup()
+	if err != nil {
+		return nil, err
+	}
+	read := make(chan error, 1)
+	go func() { read <- addCommands(group, commands) }() // An interrupt does not end a read.
+	select {
+	case err = <-read:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was submitted: %w", err)
+	}
+	return group, nil
+}
+
+func addCommands(group *v1.SubmitGroupRequest, commands iter.Seq2[keyed, error]) error {
+	size := 0
+	for command, err := range commands {
+		if err != nil {
+			return fmt.Errorf("command %d: %w", len(group.Commands)+1, err)
+		}
+		if size += len(command.data); len(group.Commands) == tidewater.MaxGroupCommands || size > tidewater.MaxGroupBytes {
+			return fmt.Errorf("command %d: %w: a group has at most %d commands, of 1 MiB in all",
+				len(group.Commands)+1, tidewater.ErrRefused, tidewater.MaxGroupCommands)
+		}
+		group.Commands = append(group.Commands, &v1.KeyedCommand{Key: command.key, Data: bytes.Clone(command.data)})
+	}
+	return submit.CheckGroup(group)
+}
+
+// submitGroup prints the group's indexes, unless an earlier run of the session has got its verdict.
+func (c *submitCommand) submitGroup(ctx context.Context, client *submit.Client, group *v1.SubmitGroupRequest) error {
+	if client.LastSeq() > 0 {
+		return repeatVerdict(client, group)
+	}
+	ctx, cancel := c.patience(ctx)
+	defer cancel()
+	if err := client.Ready(ctx); err != nil {
+		return fmt.Errorf("%w: %w", tidewater.ErrRefused, err)
+	}
+	result := client.SubmitGroup(ctx, group)
+	if errors.Is(result.Err, tidewater.ErrRejected) {
+		return exitError{result.Err, rejectedStatus}
+	}
+	if result.Err != nil {
+		return result.Err
+	}
+	var indexes []byte
+	for i := range group.Commands {
+		indexes = append(strconv.AppendUint(indexes, result.Index+uint64(i), 10), '\n')
+	}
+	_, err := os.Stdout.Write(indexes)
+	return err
+}
+
+// repeatVerdict returns how an earlier run of the client's session has ended, which must have had the group's commands.
+func repeatVerdict(client *submit.Client, group *v1.SubmitGroupRequest) error {
+	earlier, err := client.Earlier()
+	if err != nil {
+		return err
+	}
+	for i, command := range group.Commands {
+		if !earlier.Left() {
+			return fmt.Errorf("the session has the first %d commands without the rest, so they cannot be a group; use another name", i)
+		}
+		if err := earlier.Skip(command.GetKey(), command.GetData()); err != nil {
+			return fmt.Errorf("command %d: %w", i+1, err)
+		}
+	}
+	if err := earlier.End(); err != nil {
+		return err
+	}
+	return checkNoneRejected(client)
+}
+
+// checkNoneRejected keeps a run from skipping commands of its session that were never committed.
+func checkNoneRejected(client *submit.Client) error {
+	if client.LastRejected() == 0 {
+		return nil
+	}
+	return exitError{fmt.Errorf("%w in an earlier run of this session; to try again, use another name", tidewater.ErrRejected), rejectedStatus}
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"tidewater.example/tidewater"
+)
+
+// isRejected runs the program, which must print nothing, name the cause and exit 3.
+func isRejected(t *testing.T, cause string, args ...string) {
+	t.Helper()
+	if o := finish(t, program(t, args...), ""); o.status != 3 || o.stdout != "" || !strings.Contains(o.stderr, cause) {
+		t.Errorf("%q: got %+v, want status 3 and %q", args, o, cause)
+	}
+}
+
+func TestSubmitTogether(t *testing.T) {
+	dir := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0").dir
+	with := func(args ...string) []string { return append([]string{"submit", "--dir", dir}, args...) }
+	const beginning = "1.0."
+	for cause, o := range map[string]outcome{
+		"at most 128 commands":    finish(t, program(t, with("--together")...), commandLines(1, 129)),
+		"of 1 MiB in all":         finish(t, program(t, with("--together")...), strings.Repeat(strings.Repeat("x", 1<<19)+"\n", 2)+"x\n"),
+		"this one has 0":          finish(t, program(t, with("--together")...), ""),
+		"command 2:":              finish(t, program(t, with("--together", "--json")...), `{"data":""}`+"\nno JSON\n"),
+		"no key under":            finish(t, program(t, with("--together", "--key", "tidewater/x", "a")...), ""),
+		"needs --unchanged-since": finish(t, program(t, with("--check", "k", "a")...), ""),
+		"is no position":          finish(t, program(t, with("--unchanged-since", "", "--key", "k", "a")...), ""),
+		"has no epoch":            finish(t, program(t, with("--unchanged-since", "2.0.", "--key", "k", "a")...), ""),
+		"covers no key":           finish(t, program(t, with("--unchanged-since", beginning, "a")...), ""),
+	} {
+		if o.status != 1 || o.stdout != "" || !strings.Contains(o.stderr, cause) {
+			t.Errorf("got %+v, want status 1 and %q", o, cause)
+		}
+	}
+	two := `{"key":"a,b","data":"MQ=="}` + "\n" + `{"key":"c","data":"Mg=="}` + "\n"
+	equal(t, "the group's indexes", succeeds(t, two, with("--json", "--unchanged-since", beginning)...), "1\n2\n")
+	isRejected(t, "at index 2", with("--unchanged-since", beginning, "--key", "c", "lost")...)
+	isRejected(t, "at index 1", with("--unchanged-since", beginning, "--check", "z", "--check", "a,b", "lost", "too")...)
+	equal(t, "the next indexes", succeeds(t, "", with("--together", "3", "4")...), "3\n4\n")
+	equal(t, "the log", succeeds(t, "", "tail", "--dir", dir, "--count", "4"), "1\n2\n3\n4\n")
+}
+
+func TestAGroupInASessionKeepsItsVerdict(t *testing.T) {
+	dir := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0").dir
+	in := func(session string, args ...string) []string {
+		return append([]string{"submit", "--dir", dir, "--key", "k", "--session", session}, args...)
+	}
+	equal(t, "the first run", succeeds(t, "", in("winner", "--unchanged-since", "1.0.", "a", "b")...), "1\n2\n")
+	equal(t, "the second run", succeeds(t, "", in("winner", "--unchanged-since", "1.0.", "a", "b")...), "")
+	fails(t, "cannot be a group", "", in("winner", "--together", "a", "b", "c")...)
+	fails(t, "has other commands", "", in("winner", "--together", "a", "c")...)
+	isRejected(t, "has changed", in("loser", "--unchanged-since", "1.0.", "c")...)
+	isRejected(t, "earlier run", in("loser", "--unchanged-since", "1.0.", "c")...)
+	isRejected(t, "earlier run", in("loser", "c")...)
+	equal(t, "the next index", succeeds(t, "", in("third", "c")...), "3\n")
+}
+
+func TestAfterARestoreOnlyAKeptPositionWins(t *testing.T) {
+	s := newSite(t)
+	kept := s.positionAfter(2, "a2")
+	s.submit("undone")
+	undone := s.positionAfter(3, "undone")
+	s.restoreAll()
+	s.submit("b1", "b2")
+	since := func(at tidewater.Position) []string {
+		return []string{"submit", "--dir", s.Dir, "--key", "k", "--unchanged-since", at.String(), "x"}
+	}
+	isRejected(t, "another history", since(undone)...)
+	succeeds(t, "", since(kept)...)
+}
+
+func TestAnUpgradedClusterTakesGroupsOnceItIsFinalized(t *testing.T) {
+	forEachFrozen(t, func(t *testing.T, f *frozen) {
+		defer f.serve("data")()
+		fails(t, "tidewater finalize", "", f.as("app", "submit", "--together", "a", "b")...)
+		f.run("operator", "finalize", "--yes")
+		equal(t, "the group's indexes", f.run("app", "submit", "--together", "a", "b"), "18\n19\n")
+		isRejected(t, "too old", f.as("app", "submit", "--key", "new", "--unchanged-since", "1.0.", "a")...)
+	})
+}
