@@ -12,10 +12,11 @@ import (
 )
 
 type devCommand struct {
-	Dir         string `help:"The cluster's folder. It is created if need be." required:"" type:"path" placeholder:"D" env:"TIDEWATER_DIR"`
-	Cores       *int   `help:"How many cores a new cluster has: 1, 3, 5 or 7. Default: 7." placeholder:"N"`
-	Receivers   *int   `help:"How many receivers to run. Default: as many as last time, or 3." placeholder:"N"`
-	ServeLeases bool   `help:"Have the receivers serve leases over gRPC and JSON."`
+	Dir         string   `help:"The cluster's folder. It is created if need be." required:"" type:"path" placeholder:"D" env:"TIDEWATER_DIR"`
+	Cores       *int     `help:"How many cores a new cluster has: 1, 3, 5 or 7. Default: 7." placeholder:"N"`
+	Receivers   *int     `help:"How many receivers to run. Default: as many as last time, or 3." placeholder:"N"`
+	ServeLeases bool     `help:"Have the receivers serve leases over gRPC and JSON."`
+	Latest      []string `help:"Have the receivers keep the latest command of every key that starts so. It may be repeated." sep:"none" placeholder:"PREFIX"`
 	retentionFlags
 }
 
@@ -25,6 +26,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := devcluster.Config{Dir: c.Dir, Program: program, Receivers: c.Receivers, CoreFlags: c.arguments(), Leases: c.ServeLeases, Gateways: true}
+	config.Latest = c.Latest
 	if c.Cores != nil {
 		if config.Cores = *c.Cores; config.Cores == 0 {
 			return errors.New("a cluster has 1, 3, 5 or 7 cores, not 0")

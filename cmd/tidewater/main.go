@@ -30,6 +30,8 @@ type commandLine struct {
 	// Use it.
 	Submit  submitCommand  `cmd:"" help:"Submit commands, and print their indexes."`
 	Tail    tailCommand    `cmd:"" help:"Print the commands that a receiver delivers."`
+	Get     getCommand     `cmd:"" help:"Print the latest command of a key, from a receiver with --latest."`
+	List    listCommand    `cmd:"" help:"Print the latest command of every key with a prefix."`
 	Index   indexCommand   `cmd:"" help:"Print an index that is at least that of every acknowledged command."`
 	Await   awaitCommand   `cmd:"" help:"Wait until every depot has applied a command, or print those that have not."`
 	Publish publishCommand `cmd:"" help:"Publish an application's state as a snapshot, from which new depots can start."`

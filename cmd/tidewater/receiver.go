@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync"
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -41,6 +42,7 @@ type receiverCommand struct {
 	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder that history may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
 	leaseFlags
 	gatewayFlags
+	latestFlags
 }
 
 func (c *receiverCommand) Run(ctx context.Context) error {
@@ -65,15 +67,24 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	view, err := c.latestServer(&full, c.SubmitAs)
+	if err != nil {
+		return err
+	}
 	server, err := tidewater.StartReceiver(ctx, tidewater.ReceiverConfig{Credentials: c.Credentials}, func(to *receiver.Config) { *to = full })
 	if err != nil {
 		return err
 	}
 	probes.follow(server.Status)
+	var viewing sync.WaitGroup
+	if view != nil {
+		viewing.Go(func() { view.Run(ctx, server) })
+	}
 	if leases != nil {
 		leases.Run(ctx, server)
 	}
 	<-ctx.Done()
+	viewing.Wait()
 	if cause := context.Cause(ctx); errors.Is(cause, tidewater.ErrLaterFormat) {
 		return errors.Join(cause, server.Close())
 	}

@@ -78,10 +78,12 @@ func (x *GetRequest) GetLocal() bool {
 
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of the request. A key that has no command is left out.
+	// In the order of the request. A key that has no command is left out. Each has its proof.
 	Commands []*Command `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
-	// Where the answer holds.
-	Position      *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The answer reflects every command before it, and no other. Give it to a condition, or subscribe from it.
+	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The epoch of each of the commands, as the view got it.
+	Epochs        []uint64 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,12 +132,20 @@ func (x *GetResponse) GetPosition() *Position {
 	return nil
 }
 
+func (x *GetResponse) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type ListRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It must start with one of the view's.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The next_page of the page before, or empty for the first.
 	Page string `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	// The most commands to return. 0 means the most allowed.
+	// The most commands to return. A page also ends at 1,024 commands or after 1 MiB. 0 means no further limit.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// As in GetRequest.
 	Local         bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
@@ -204,10 +214,13 @@ func (x *ListRequest) GetLocal() bool {
 type ListResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Commands []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
-	// Where to subscribe from, or what to give a condition, once all pages are read.
+	// That of the first page, in every page. The listing is exact for each key that has no command from there on. Any
+	// other key is as it was when its page was read. So subscribe from here, or give it to a condition.
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Empty in the last page.
-	NextPage      string `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage string `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// As in GetResponse.
+	Epochs        []uint64 `protobuf:"varint,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +276,13 @@ func (x *ListResponse) GetNextPage() string {
 	return ""
 }
 
+func (x *ListResponse) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 var File_tidewater_v1_latest_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_latest_proto_rawDesc = "" +
@@ -271,19 +291,21 @@ const file_tidewater_v1_latest_proto_rawDesc = "" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\"t\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\"\x8c\x01\n" +
 	"\vGetResponse\x121\n" +
 	"\bcommands\x18\x01 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x122\n" +
-	"\bposition\x18\x02 \x01(\v2\x16.tidewater.v1.PositionR\bposition\"e\n" +
+	"\bposition\x18\x02 \x01(\v2\x16.tidewater.v1.PositionR\bposition\x12\x16\n" +
+	"\x06epochs\x18\x03 \x03(\x04R\x06epochs\"e\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\tR\x04page\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05local\x18\x04 \x01(\bR\x05local\"\x92\x01\n" +
+	"\x05local\x18\x04 \x01(\bR\x05local\"\xaa\x01\n" +
 	"\fListResponse\x121\n" +
 	"\bcommands\x18\x01 \x03(\v2\x15.tidewater.v1.CommandR\bcommands\x122\n" +
 	"\bposition\x18\x02 \x01(\v2\x16.tidewater.v1.PositionR\bposition\x12\x1b\n" +
-	"\tnext_page\x18\x03 \x01(\tR\bnextPage2\x94\x01\n" +
+	"\tnext_page\x18\x03 \x01(\tR\bnextPage\x12\x16\n" +
+	"\x06epochs\x18\x04 \x03(\x04R\x06epochs2\x94\x01\n" +
 	"\rLatestService\x12?\n" +
 	"\x03Get\x12\x18.tidewater.v1.GetRequest\x1a\x19.tidewater.v1.GetResponse\"\x03\x90\x02\x01\x12B\n" +
 	"\x04List\x12\x19.tidewater.v1.ListRequest\x1a\x1a.tidewater.v1.ListResponse\"\x03\x90\x02\x01B:Z8tidewater.example/tidewater/api/tidewater/v1;tidewaterv1b\x06proto3"

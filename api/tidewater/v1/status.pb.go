@@ -447,7 +447,9 @@ type NodeStatus struct {
 	// Each worker, and one entry for all others. The worst comes first.
 	Progress []*Progress `protobuf:"bytes,42,rep,name=progress,proto3" json:"progress,omitempty"`
 	// Set on cores only.
-	Fleet         *FleetCounts `protobuf:"bytes,43,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	Fleet *FleetCounts `protobuf:"bytes,43,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	// Set on a receiver with --latest.
+	Latest        *LatestView `protobuf:"bytes,170,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,85 @@ func (x *NodeStatus) GetFleet() *FleetCounts {
 	return nil
 }
 
+func (x *NodeStatus) GetLatest() *LatestView {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+// LatestView describes a receiver's view of the latest commands.
+type LatestView struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The first index that it does not reflect, or 0 while it is closed.
+	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// Why it refuses calls. Empty while it answers.
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// That of the last snapshot that it has published since the receiver started, or 0.
+	PublishedIndex uint64 `protobuf:"varint,4,opt,name=published_index,json=publishedIndex,proto3" json:"published_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LatestView) Reset() {
+	*x = LatestView{}
+	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatestView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatestView) ProtoMessage() {}
+
+func (x *LatestView) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatestView.ProtoReflect.Descriptor instead.
+func (*LatestView) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LatestView) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *LatestView) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *LatestView) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *LatestView) GetPublishedIndex() uint64 {
+	if x != nil {
+		return x.PublishedIndex
+	}
+	return 0
+}
+
 // Progress says how far the application behind a subscription has got.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -769,7 +850,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	mi := &file_tidewater_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +862,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[9]
+	mi := &file_tidewater_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +875,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetName() string {
@@ -912,7 +993,7 @@ type FleetCounts struct {
 
 func (x *FleetCounts) Reset() {
 	*x = FleetCounts{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[10]
+	mi := &file_tidewater_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1005,7 @@ func (x *FleetCounts) String() string {
 func (*FleetCounts) ProtoMessage() {}
 
 func (x *FleetCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[10]
+	mi := &file_tidewater_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1018,7 @@ func (x *FleetCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetCounts.ProtoReflect.Descriptor instead.
 func (*FleetCounts) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FleetCounts) GetExpected() uint32 {
@@ -1023,7 +1104,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[11]
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1116,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[11]
+	mi := &file_tidewater_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1129,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Agreement) GetPlace() uint32 {
@@ -1203,7 +1284,7 @@ type Durations struct {
 
 func (x *Durations) Reset() {
 	*x = Durations{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1296,7 @@ func (x *Durations) String() string {
 func (*Durations) ProtoMessage() {}
 
 func (x *Durations) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[12]
+	mi := &file_tidewater_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1309,7 @@ func (x *Durations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Durations.ProtoReflect.Descriptor instead.
 func (*Durations) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Durations) GetCounts() []uint64 {
@@ -1267,7 +1348,7 @@ type CorePeer struct {
 
 func (x *CorePeer) Reset() {
 	*x = CorePeer{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[13]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1360,7 @@ func (x *CorePeer) String() string {
 func (*CorePeer) ProtoMessage() {}
 
 func (x *CorePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[13]
+	mi := &file_tidewater_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1373,7 @@ func (x *CorePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorePeer.ProtoReflect.Descriptor instead.
 func (*CorePeer) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CorePeer) GetName() string {
@@ -1376,7 +1457,7 @@ type Neighbor struct {
 
 func (x *Neighbor) Reset() {
 	*x = Neighbor{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[14]
+	mi := &file_tidewater_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1469,7 @@ func (x *Neighbor) String() string {
 func (*Neighbor) ProtoMessage() {}
 
 func (x *Neighbor) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[14]
+	mi := &file_tidewater_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1482,7 @@ func (x *Neighbor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighbor.ProtoReflect.Descriptor instead.
 func (*Neighbor) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Neighbor) GetName() string {
@@ -1477,7 +1558,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[15]
+	mi := &file_tidewater_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1570,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[15]
+	mi := &file_tidewater_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1583,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Counters) GetWireBytesIn() uint64 {
@@ -1604,7 +1685,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[16]
+	mi := &file_tidewater_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1697,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[16]
+	mi := &file_tidewater_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1710,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reading) GetName() string {
@@ -1671,7 +1752,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_tidewater_v1_status_proto_msgTypes[17]
+	mi := &file_tidewater_v1_status_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1764,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_status_proto_msgTypes[17]
+	mi := &file_tidewater_v1_status_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1777,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_status_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decision) GetTime() *timestamppb.Timestamp {
@@ -1733,7 +1814,7 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x01(\rR\x04held\")\n" +
 	"\x0fFinalizeRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"\x12\n" +
-	"\x10FinalizeResponse\"\xc3\n" +
+	"\x10FinalizeResponse\"\xf6\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -1778,7 +1859,15 @@ const file_tidewater_v1_status_proto_rawDesc = "" +
 	"\x05state\x18( \x01(\tR\x05state\x12\x16\n" +
 	"\x06advice\x18) \x03(\tR\x06advice\x122\n" +
 	"\bprogress\x18* \x03(\v2\x16.tidewater.v1.ProgressR\bprogress\x12/\n" +
-	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleetJ\x06\b\x8c\x01\x10\x8d\x01\"\xb4\x03\n" +
+	"\x05fleet\x18+ \x01(\v2\x19.tidewater.v1.FleetCountsR\x05fleet\x121\n" +
+	"\x06latest\x18\xaa\x01 \x01(\v2\x18.tidewater.v1.LatestViewR\x06latestJ\x06\b\x8c\x01\x10\x8d\x01\"\x8a\x01\n" +
+	"\n" +
+	"LatestView\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12'\n" +
+	"\x0fpublished_index\x18\x04 \x01(\x04R\x0epublishedIndex\"\xb4\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12 \n" +
@@ -1895,7 +1984,7 @@ func file_tidewater_v1_status_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_status_proto_rawDescData
 }
 
-var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tidewater_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tidewater_v1_status_proto_goTypes = []any{
 	(*StatusRequest)(nil),         // 0: tidewater.v1.StatusRequest
 	(*StatusResponse)(nil),        // 1: tidewater.v1.StatusResponse
@@ -1906,49 +1995,51 @@ var file_tidewater_v1_status_proto_goTypes = []any{
 	(*FinalizeRequest)(nil),       // 6: tidewater.v1.FinalizeRequest
 	(*FinalizeResponse)(nil),      // 7: tidewater.v1.FinalizeResponse
 	(*NodeStatus)(nil),            // 8: tidewater.v1.NodeStatus
-	(*Progress)(nil),              // 9: tidewater.v1.Progress
-	(*FleetCounts)(nil),           // 10: tidewater.v1.FleetCounts
-	(*Agreement)(nil),             // 11: tidewater.v1.Agreement
-	(*Durations)(nil),             // 12: tidewater.v1.Durations
-	(*CorePeer)(nil),              // 13: tidewater.v1.CorePeer
-	(*Neighbor)(nil),              // 14: tidewater.v1.Neighbor
-	(*Counters)(nil),              // 15: tidewater.v1.Counters
-	(*Reading)(nil),               // 16: tidewater.v1.Reading
-	(*Decision)(nil),              // 17: tidewater.v1.Decision
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*SnapshotLine)(nil),          // 19: tidewater.v1.SnapshotLine
-	(*Archive)(nil),               // 20: tidewater.v1.Archive
+	(*LatestView)(nil),            // 9: tidewater.v1.LatestView
+	(*Progress)(nil),              // 10: tidewater.v1.Progress
+	(*FleetCounts)(nil),           // 11: tidewater.v1.FleetCounts
+	(*Agreement)(nil),             // 12: tidewater.v1.Agreement
+	(*Durations)(nil),             // 13: tidewater.v1.Durations
+	(*CorePeer)(nil),              // 14: tidewater.v1.CorePeer
+	(*Neighbor)(nil),              // 15: tidewater.v1.Neighbor
+	(*Counters)(nil),              // 16: tidewater.v1.Counters
+	(*Reading)(nil),               // 17: tidewater.v1.Reading
+	(*Decision)(nil),              // 18: tidewater.v1.Decision
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*SnapshotLine)(nil),          // 20: tidewater.v1.SnapshotLine
+	(*Archive)(nil),               // 21: tidewater.v1.Archive
 }
 var file_tidewater_v1_status_proto_depIdxs = []int32{
 	8,  // 0: tidewater.v1.StatusResponse.status:type_name -> tidewater.v1.NodeStatus
-	18, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
-	18, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
-	18, // 3: tidewater.v1.NodeStatus.certificate_renewal:type_name -> google.protobuf.Timestamp
-	19, // 4: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
-	11, // 5: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
-	14, // 6: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
-	15, // 7: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
-	16, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
-	17, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
-	9,  // 10: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
-	10, // 11: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
-	13, // 12: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
-	20, // 13: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
-	12, // 14: tidewater.v1.Agreement.commit_times:type_name -> tidewater.v1.Durations
-	18, // 15: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
-	0,  // 16: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
-	2,  // 17: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
-	4,  // 18: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
-	6,  // 19: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
-	1,  // 20: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
-	3,  // 21: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
-	5,  // 22: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
-	7,  // 23: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 1: tidewater.v1.NodeStatus.started:type_name -> google.protobuf.Timestamp
+	19, // 2: tidewater.v1.NodeStatus.certificate_expiry:type_name -> google.protobuf.Timestamp
+	19, // 3: tidewater.v1.NodeStatus.certificate_renewal:type_name -> google.protobuf.Timestamp
+	20, // 4: tidewater.v1.NodeStatus.snapshot_lines:type_name -> tidewater.v1.SnapshotLine
+	12, // 5: tidewater.v1.NodeStatus.agreement:type_name -> tidewater.v1.Agreement
+	15, // 6: tidewater.v1.NodeStatus.neighbors:type_name -> tidewater.v1.Neighbor
+	16, // 7: tidewater.v1.NodeStatus.counters:type_name -> tidewater.v1.Counters
+	17, // 8: tidewater.v1.NodeStatus.readings:type_name -> tidewater.v1.Reading
+	18, // 9: tidewater.v1.NodeStatus.decisions:type_name -> tidewater.v1.Decision
+	10, // 10: tidewater.v1.NodeStatus.progress:type_name -> tidewater.v1.Progress
+	11, // 11: tidewater.v1.NodeStatus.fleet:type_name -> tidewater.v1.FleetCounts
+	9,  // 12: tidewater.v1.NodeStatus.latest:type_name -> tidewater.v1.LatestView
+	14, // 13: tidewater.v1.Agreement.cores:type_name -> tidewater.v1.CorePeer
+	21, // 14: tidewater.v1.Agreement.archives:type_name -> tidewater.v1.Archive
+	13, // 15: tidewater.v1.Agreement.commit_times:type_name -> tidewater.v1.Durations
+	19, // 16: tidewater.v1.Decision.time:type_name -> google.protobuf.Timestamp
+	0,  // 17: tidewater.v1.StatusService.Status:input_type -> tidewater.v1.StatusRequest
+	2,  // 18: tidewater.v1.AdminService.Trim:input_type -> tidewater.v1.TrimRequest
+	4,  // 19: tidewater.v1.AdminService.Revoke:input_type -> tidewater.v1.RevokeRequest
+	6,  // 20: tidewater.v1.AdminService.Finalize:input_type -> tidewater.v1.FinalizeRequest
+	1,  // 21: tidewater.v1.StatusService.Status:output_type -> tidewater.v1.StatusResponse
+	3,  // 22: tidewater.v1.AdminService.Trim:output_type -> tidewater.v1.TrimResponse
+	5,  // 23: tidewater.v1.AdminService.Revoke:output_type -> tidewater.v1.RevokeResponse
+	7,  // 24: tidewater.v1.AdminService.Finalize:output_type -> tidewater.v1.FinalizeResponse
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_status_proto_init() }
@@ -1958,14 +2049,14 @@ func file_tidewater_v1_status_proto_init() {
 	}
 	file_tidewater_v1_archive_proto_init()
 	file_tidewater_v1_snapshot_proto_init()
-	file_tidewater_v1_status_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tidewater_v1_status_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_status_proto_rawDesc), len(file_tidewater_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/node/health"
 )
 
 func TestAServiceThatReachesNoCoreIsNotReady(t *testing.T) {
@@ -43,7 +44,7 @@ func TestAServiceThatReachesNoCoreIsNotReady(t *testing.T) {
 			}
 		}
 	}
-	await(notServing + errCutOff.Error())
+	await(health.NotServing + "leases: " + errCutOff.Error())
 	go func() { _ = core.Config.ServeTLS(core.Listener, "", "") }() // ends with its listener
 	s.SetCores([]string{core.Listener.Addr().String()})
 	await("")

@@ -8,10 +8,8 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/health"
 )
-
-// notServing begins what a receiver waits for, if that is only its lease service.
-const notServing = "not serving leases: "
 
 var errCutOff = errors.New("no core can be reached from here, though other receivers feed this one: check the network")
 
@@ -25,7 +23,7 @@ func (s *Server) describe(n *node.Node, status *v1.NodeStatus) {
 		trouble = errCutOff
 	}
 	if trouble != nil && status.GetWaitingFor() == "" {
-		status.WaitingFor = notServing + trouble.Error()
+		status.WaitingFor = health.NotServing + "leases: " + trouble.Error()
 	}
 	if credentials == nil {
 		return
@@ -40,9 +38,9 @@ func (s *Server) describe(n *node.Node, status *v1.NodeStatus) {
 	}
 }
 
-// waitingFor returns what a receiver waits for, other than its lease service.
+// waitingFor returns what a receiver waits for, other than one of its services.
 func waitingFor(receiver *tidewater.Receiver) string {
-	if missing := receiver.Status().GetWaitingFor(); !strings.HasPrefix(missing, notServing) {
+	if missing := receiver.Status().GetWaitingFor(); !strings.HasPrefix(missing, health.NotServing) {
 		return missing
 	}
 	return ""

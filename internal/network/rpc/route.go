@@ -12,6 +12,7 @@ import (
 
 // servedBy says where to find the services that not every node has.
 var servedBy = map[string]string{
+	tidewaterv1connect.LatestServiceName:        "a receiver that runs with --latest",
 	tidewaterv1connect.LeaseServiceName:         "a receiver that runs with --leases",
 	tidewaterv1connect.SubmitServiceName:        "a core",
 	tidewaterv1connect.PublishServiceName:       "a core",

@@ -10,6 +10,9 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
+// NotServing begins what a receiver waits for, if that is only one of its services. The others then go on.
+const NotServing = "not serving "
+
 // State sums a node up in a word.
 type State string
 

@@ -46,6 +46,8 @@ type Config struct {
 	Leases bool
 	// Gateways has each receiver submit for applications, as Client.
 	Gateways bool
+	// Latest has each receiver keep the latest commands of the keys with these prefixes.
+	Latest []string
 	// Format is the latest that Program reads, if it is of an earlier release.
 	Format stream.Format
 }
@@ -70,6 +72,9 @@ func Start(config Config) (_ *Cluster, err error) {
 			c.Stop()
 		}
 	}()
+	if err := stream.Prefixes(config.Latest).Check(); err != nil {
+		return nil, fmt.Errorf("--latest: %w", err)
+	}
 	if c.Dir, err = filepath.Abs(config.Dir); err != nil {
 		return nil, err
 	}
@@ -143,6 +148,9 @@ func (c *Cluster) lay(config Config) error {
 			n.Role, n.Name, flags = identity.Receiver, nodeName(identity.Receiver, i-cores), nil
 			if config.Leases {
 				flags = []string{"--leases", CredentialsFile(c.Dir, Client)}
+			}
+			for _, prefix := range config.Latest {
+				flags = append(flags, "--latest="+prefix)
 			}
 			if config.Gateways {
 				flags = append(flags, "--submit-as", CredentialsFile(c.Dir, Client))

@@ -41,9 +41,11 @@ const (
 
 // LatestServiceClient is a client for the tidewater.v1.LatestService service.
 type LatestServiceClient interface {
-	// Get returns the latest commands of some keys, all at one position.
+	// Get returns the latest commands of some keys, all at one position. It fails with OUT_OF_RANGE if they
+	// come to 4 MiB.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
-	// List returns a page of the latest commands under a prefix, in the order of their keys.
+	// List returns a page of the latest commands under a prefix, in the order of their keys' bytes. It fails with
+	// ABORTED for a page of another receiver, or of a view that was since restarted or rebuilt. Then list anew.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 }
 
@@ -93,9 +95,11 @@ func (c *latestServiceClient) List(ctx context.Context, req *connect.Request[v1.
 
 // LatestServiceHandler is an implementation of the tidewater.v1.LatestService service.
 type LatestServiceHandler interface {
-	// Get returns the latest commands of some keys, all at one position.
+	// Get returns the latest commands of some keys, all at one position. It fails with OUT_OF_RANGE if they
+	// come to 4 MiB.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
-	// List returns a page of the latest commands under a prefix, in the order of their keys.
+	// List returns a page of the latest commands under a prefix, in the order of their keys' bytes. It fails with
+	// ABORTED for a page of another receiver, or of a view that was since restarted or rebuilt. Then list anew.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 }
 
