@@ -21,7 +21,9 @@ const (
 	// partsWithin is how long a block waits for its next piece.
 	partsWithin = 15 * stream.DeliveryDeadline
 	// maxLingeringBytes and maxDueBytes bound the blocks that linger, and those that wait for the disk.
-	maxLingeringBytes, maxDueBytes = 48 << 20, 48 << 20
+	maxLingeringBytes, maxDueBytes = 64 << 20, 64 << 20
+	// Beyond crowdedBytes, as when a reader catches up, blocks are chosen at once, and no more than roomyBytes linger on.
+	crowdedBytes, roomyBytes = 48 << 20, 32 << 20
 	// A stream is slow while it is at most slowBurst bytes ahead of slowRate, in bytes a second. What
 	// a fast one has sent beyond that is forgotten, but for slowRelapse.
 	slowRate, slowBurst, slowRelapse = 256 << 10, 8 << 20, 1 << 20
@@ -110,7 +112,7 @@ func (s *Spool) Offer(e Entry) {
 	switch {
 	case a.timer == nil:
 		a.timer = time.AfterFunc(chooseEvery, s.review)
-	case a.bytes > maxLingeringBytes*3/4 && !a.hurried:
+	case a.bytes > crowdedBytes && !a.hurried:
 		a.hurried = a.timer.Stop()
 		if a.hurried {
 			a.timer.Reset(0)
@@ -148,33 +150,33 @@ func (s *Spool) choose(slowest uint64, unknown bool, patience time.Duration) {
 	case len(whole) > 0: // That worker is where it was last seen, or else it is new.
 		s.floor = min(s.floor, slowest, whole[len(whole)-1].nextIndex)
 	}
-	crowded := a.bytes > maxLingeringBytes*3/4 // as when a reader catches up
-	if crowded {
-		patience = 0
-	}
-	from := s.firstOwed(whole, now.Add(-patience))
+	crowded, from := a.bytes > crowdedBytes, s.firstOwed(whole, now.Add(-patience))
 	for i, b := range whole {
-		if b.slow || i >= from {
+		switch {
+		case b.slow || i >= from:
 			a.remove(b)
 			s.queue(b)
+		case b.nextIndex >= s.floor: // A worker may yet want it, or its proof names it.
+		case now.Sub(b.cameAt) >= lingerFor || crowded && a.bytes > roomyBytes:
+			a.remove(b)
+			b.release()
 		}
 	}
 	a.drop(func(b *block) bool {
-		switch age := now.Sub(b.cameAt); {
-		case b.missing > 0:
-			return age >= partsWithin || crowded && age >= lingerFor
-		case b.firstIndex < s.floor && s.floor <= b.nextIndex: // the worker's proof names it
-			return false
-		default:
-			return age >= lingerFor || crowded
-		}
+		age := now.Sub(b.cameAt)
+		return b.missing > 0 && (age >= partsWithin || crowded && age >= lingerFor)
 	})
 }
 
-// firstOwed returns from which of some sorted blocks on to write for the workers: none, unless one lacks a block that had come by a time.
+// firstOwed returns from which of some sorted blocks on to write for the workers: none,
+// unless one lacks a block that had come by a time, or too many to linger.
 func (s *Spool) firstOwed(blocks []*block, by time.Time) int {
-	from := slices.IndexFunc(blocks, func(b *block) bool { return b.nextIndex > s.floor })
-	if from < 0 || !slices.ContainsFunc(blocks[from:], func(b *block) bool { return !b.cameAt.After(by) }) {
+	from, bytes, overdue := len(blocks), 0, false
+	for from > 0 && blocks[from-1].nextIndex > s.floor {
+		from--
+		bytes, overdue = bytes+blocks[from].bytes, overdue || !blocks[from].cameAt.After(by)
+	}
+	if !overdue && bytes <= roomyBytes {
 		return len(blocks)
 	}
 	for from > 0 && blocks[from-1].nextIndex == blocks[from].firstIndex {

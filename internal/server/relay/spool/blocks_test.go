@@ -2,15 +2,19 @@ package spool_test
 
 import (
 	"bytes"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/server/relay/spool"
+	"tidewater.example/tidewater/internal/stream"
 )
 
 // fast is a stream of 4 MiB a second, and slow one of 32 KiB.
@@ -99,6 +103,26 @@ func TestAFastStreamIsWrittenOnlyForAWorkerThatIsBehind(t *testing.T) {
 		r.offer(500, fast, false)
 		r.keepsAllFrom(applied - 10)
 	})
+}
+
+func TestAWorkerThatKeepsUpCausesNoWriteAtAnyRate(t *testing.T) {
+	for _, mibPerSecond := range []time.Duration{40, 160} {
+		withSpool(t, 128*mib, func(t *testing.T, r *rig) {
+			r.outrun()
+			before, pace := r.used.Load(), time.Second*pieceBytes/mib/mibPerSecond
+			for range 30 {
+				reported := r.last + 1
+				r.offer(int(80*time.Millisecond/pace), pace, false)
+				r.slowest.Store(reported)
+			}
+			if r.used.Load() > before {
+				t.Errorf("at %d MiB/s it wrote %d bytes", mibPerSecond, r.used.Load()-before)
+			}
+			applied := r.slowest.Load()
+			r.offer(1200, pace, false)
+			r.keepsAllFrom(applied - 1)
+		})
+	}
 }
 
 func TestTheBlockThatAWorkersProofNamesIsKeptHoweverOld(t *testing.T) {
@@ -279,10 +303,28 @@ func TestADiskThatHangsPinsBoundedBlocks(t *testing.T) {
 	withSpool(t, 1024*mib, func(t *testing.T, r *rig) {
 		r.hung = make(chan struct{})
 		r.slowest.Store(1)
-		if r.offer(5000, fast, false); r.pinned.Load()*pieceBytes > 56*mib {
+		if r.offer(5000, fast, false); r.pinned.Load()*pieceBytes > 72*mib {
 			t.Errorf("it pins %d blocks", r.pinned.Load())
 		}
 		r.Close()
 		close(r.hung)
 	})
+}
+
+// BenchmarkOffer times what a piece of a fast stream costs while the workers keep up.
+func BenchmarkOffer(b *testing.B) {
+	s := spool.Start(spool.Config{
+		FS: vfs.OS{}, Dir: b.TempDir(), Bytes: mib, Logger: slog.New(slog.DiscardHandler), Changed: func() {}, Loaded: func() {},
+		Workers: func() (uint64, bool) { return math.MaxUint64, false }, Warrants: new(rig),
+	})
+	defer s.Close()
+	piece := pieceOf(0)
+	for number := uint64(1); b.Loop(); number++ {
+		p := *piece
+		p.Number, p.FirstIndex = number, number
+		s.Offer(spool.Entry{Piece: &p, Release: func() {}})
+		if number%256 == 0 {
+			runtime.Gosched() // or most would find no room
+		}
+	}
 }
