@@ -85,6 +85,9 @@ func Run(s *scenario.Scenario, dirs ...string) (*Result, error) {
 	c.sumUsage()
 	c.sumCourse()
 	c.sumMachines()
+	if err := c.sumReach(); err != nil {
+		return nil, err
+	}
 	c.sumLate()
 	c.sumWitness()
 	c.result.FloorMs = c.floor()

@@ -229,3 +229,15 @@ func FuzzRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestReachTellsHalfOfTheReceiversFromTheLast(t *testing.T) {
+	p := newPlay(t, "")
+	for i := range p.deliveries[westReceiver][0] {
+		p.deliveries[westReceiver][0][i].at += 100 * ms
+	}
+	r := p.breaks()
+	if want := (Reach{Waits{30, 30, 30, 30}, Waits{130, 130, 130, 130}, Waits{130, 130, 130, 130}}); r.ReachMs != want {
+		t.Errorf("got %+v", r.ReachMs)
+	}
+	p.expect("last_share in the west", r.Detail.Machines[1].LastShare, 1)
+}

@@ -14,6 +14,8 @@ type Machine struct {
 	// LateReceivers got some command late, the first one committed at FirstLateS.
 	LateReceivers int      `json:"late_receivers"`
 	FirstLateS    *float64 `json:"first_late_s,omitempty"`
+	// LastShare is the part of the commands that one of its receivers was the last to get.
+	LastShare float64 `json:"last_share"`
 	// NotReady says what it still waited for when the load began, if anything.
 	NotReady string `json:"not_ready,omitempty"`
 	// LongestStallMs is the longest that its witness saw, and RuledOutS are the seconds that it rules out.

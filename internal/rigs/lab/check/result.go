@@ -28,6 +28,7 @@ type Result struct {
 	FaultP99Ms         float64     `json:"fault_p99_ms"`
 	WorstReceiverP99Ms float64     `json:"worst_receiver_p99_ms"`
 	DeliveryMs         Waits       `json:"delivery_ms"`
+	ReachMs            Reach       `json:"reach_ms"`
 	FloorMs            Floor       `json:"floor_ms"`
 	Stages             Stages      `json:"stages"`
 	LatePairs          uint64      `json:"late_pairs"`
