@@ -86,6 +86,9 @@ func (f storedFlags) verifyArchive(ctx context.Context) error {
 		return err
 	}
 	printArchive(os.Stdout, report)
+	for _, doubt := range report.Doubts {
+		fmt.Println(doubt)
+	}
 	if credentials != nil && len(report.Epochs) > 0 { // All have one authority.
 		if err := report.Epochs[0].CheckAuthority(credentials); err != nil {
 			return err

@@ -100,7 +100,7 @@ func TestALoneProcessIsNotSharedByARequestThatComesLate(t *testing.T) {
 			failure = errors.New("it gets no yes")
 		}
 	})
-	knownbug.Always(t, "`await` can take one worker without an id for two", failure)
+	knownbug.Limit(t, failure)
 }
 
 func TestAPositionWithoutAnEpochGetsThatOfItsOwnLastCommand(t *testing.T) {

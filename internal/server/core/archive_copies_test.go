@@ -79,8 +79,6 @@ func TestTwoOperatorsShareAnArchiveOnceEachHasRegisteredIt(t *testing.T) {
 	})
 }
 
-const cloneIssue = "A clone of an archive that is written before its original takes that one's place"
-
 func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 	var failure error
 	virtual.Test(t, func(t *testing.T) {
@@ -88,7 +86,7 @@ func TestACloneOfAWritersWholeMachineReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("archiver", "", c.cloneBehindRetention("")) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Limit(t, failure)
 }
 
 func TestACloneBetweenTwoMachinesOfOneArchiveReleasesNoCommands(t *testing.T) {
@@ -102,7 +100,7 @@ func TestACloneBetweenTwoMachinesOfOneArchiveReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("other", "", clone{copyOf(original), original, "another machine"}) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Limit(t, failure)
 }
 
 func TestARefusedFirstWriterLetsNoHalfCopyPassForANewArchive(t *testing.T) {

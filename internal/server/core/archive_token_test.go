@@ -122,7 +122,7 @@ func TestACloneThatWasOutdatedBeforeARestoreReleasesNoCommands(t *testing.T) {
 		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
 		failure = c.wrongExpiry()
 	})
-	knownbug.Always(t, cloneIssue, failure)
+	knownbug.Always(t, "After a restore, an outdated clone of an archive can take its original's place", failure)
 }
 
 func TestACloneThatLacksWhatTheBackupReportsReleasesNoCommands(t *testing.T) {

@@ -135,7 +135,7 @@ func TestNoCommandThatComesBackUnderANewEpochIsCalledUndone(t *testing.T) {
 				t.Errorf("%s, without a proof: %v", name, err)
 			}
 		}
-		knownbug.Always(t, "A reader can be told to undo the last commands before a crash that costs disks", needless)
+		knownbug.Limit(t, needless)
 	})
 }
 

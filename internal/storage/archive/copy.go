@@ -76,7 +76,7 @@ func (s *session) copyBlocks(ctx context.Context, at Point, last stream.Header, 
 			if err := checkSequel(at, last, p); err != nil {
 				return err
 			}
-			if err := s.markIfOutdated(ctx); err != nil {
+			if err := s.markIfOutdated(ctx, ""); err != nil {
 				return err
 			}
 			if err := put(ctx, s.store, s.run(branchOf(p.last), p.name), p.object); err != nil {

@@ -4,7 +4,8 @@ package archive
 // every earlier one, which the retention deletes before it removes that.
 //
 // The retention of v0.5.0 knows no witnesses. But it also leaves an object that it does not know in the epoch's folder. So
-// until format 7 a witnessed epoch gets such a trace. An epoch of which that is left was removed, and a copy lacks it too.
+// until format 7 a witnessed epoch gets such a trace. If that is all that is left of one, it was removed or is cut from a
+// copy, and verify says that it cannot tell. From format 7 on no such retention runs, so the traces go.
 
 import (
 	"context"
@@ -33,8 +34,18 @@ func (s *session) witnessEarlierEpochs(ctx context.Context) error {
 		if err == nil && earlier.compare(s.epochFolder) < 0 && !slices.Contains(witnessed, earlier) {
 			err = s.putWitness(ctx, earlier)
 		}
+		if err == nil && s.reach().Format >= stream.Format7 {
+			err = s.deleteTrace(ctx, earlier)
+		}
 	}
 	return err
+}
+
+func (s *session) deleteTrace(ctx context.Context, folder epochFolder) error {
+	if isThere, err := has(ctx, s.store, folder.trace()); !isThere {
+		return err
+	}
+	return s.store.Delete(ctx, folder.trace())
 }
 
 // putWitness takes the witness back if another writer has begun to remove the epoch meanwhile.
@@ -80,7 +91,10 @@ func (v *verifier) checkWitnesses(ctx context.Context, a *Archive, folder epochF
 		if err != nil {
 			return err
 		}
-		if !removed {
+		if removed {
+			v.Doubts = append(v.Doubts, fmt.Sprintf("The epoch %s is gone. The retention of v0.5.0 has removed it, or this "+
+				"copy is unfinished. If it is a copy, compare where the two begin.", earlier))
+		} else {
 			v.Problems = append(v.Problems, &DamageError{earlier.String(), fmt.Errorf("all of this epoch is missing. If this is "+
 				"a copy, finish it. To give the epoch up, delete the object %s", folder.witness(earlier))})
 		}

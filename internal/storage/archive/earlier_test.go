@@ -1,14 +1,12 @@
 package archive_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -63,14 +61,27 @@ func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpoch(t *testing.T) {
 	}
 }
 
-func TestVerifyNoticesACopyThatHasOnlyTheTraceOfAnEpochBesideARetention(t *testing.T) {
+// It has the same objects as the sound archive in TestVerifyMissesNoEpochThatTheLastReleaseHasRemoved.
+func TestVerifyDoubtsACopyThatHasOnlyTheTraceOfAnEpochBesideARetention(t *testing.T) {
 	b := newRestoredBed(t, stream.Format6)
-	b.cutToTrace(time.Microsecond)
-	var failure error
-	if b.verify().Err() == nil {
-		failure = errors.New("verify passes it")
+	if doubts := b.verify().Doubts; len(doubts) != 0 {
+		t.Errorf("verify doubts a whole archive: %q", doubts)
 	}
-	knownbug.Always(t, "`verify` passes a copy that has only the object `witnessed` of its first epochs", failure)
+	b.cutToTrace(time.Microsecond)
+	if doubts := b.verify().Doubts; len(doubts) != 1 {
+		t.Errorf("verify has the doubts %q", doubts)
+	}
+}
+
+func TestVerifyNoticesACopyThatWasCutAfterFinalizeBesideARetention(t *testing.T) {
+	b := newRestoredBed(t, stream.Format6)
+	b.log.Finalize(stream.Format7)
+	b.log.Grow(1, "a")
+	b.write()
+	b.cutToTrace(time.Microsecond)
+	if err := b.verify().Err(); err == nil || !strings.Contains(err.Error(), "all of this epoch is missing") {
+		t.Errorf("verify says %v", err)
+	}
 }
 
 func TestVerifyMissesNoEpochThatTheRetentionHasRemoved(t *testing.T) {

@@ -201,7 +201,7 @@ func (w *Writer) create(ctx context.Context) (id string, _ error) {
 	})
 	for _, name := range names {
 		_, isEpoch := parseEpoch(strings.TrimSuffix(name, receiptSuffix))
-		own := []string{idName, revocationsFolder, sightingsFolder, placesFolder, writersFolder, undoneFolder, spansFolder, tokensFolder}
+		own := []string{idName, revocationsFolder, sightingsFolder, placesFolder, writersFolder, undoneFolder, spansFolder, tokensFolder, outdatedFolder}
 		if !isEpoch && !slices.Contains(own, name) {
 			return "", refuse("%s is no archive, and is not empty: it has %.80q; give a new folder or prefix", w.Store, name)
 		}

@@ -160,6 +160,9 @@ func (s *session) report(ctx context.Context, reach stream.Header, problem strin
 	if err := s.markPlace(ctx); err != nil {
 		return err
 	}
+	if reach.Number == 0 { // That wipes the time by which the next writer would know a clone.
+		_ = s.markIfOutdated(ctx, "") // The cores must hear of a loss even if the store takes nothing.
+	}
 	s.told = nil
 	s.claimed.Store(max(s.claimed.Load(), news.nextIndex)) // A report that fails may yet be decided.
 	if err := s.Registry.Report(ctx, s.id, s.Epoch, reach, problem); err != nil {

@@ -18,6 +18,8 @@ type Report struct {
 	// Problems has a *DamageError for each object that is damaged or missing, and a *GapError for each hole.
 	// If there are none, it has whatever else a restore would lack.
 	Problems []error
+	// Doubts says what may be missing, although a sound archive can look the same.
+	Doubts []string
 }
 
 // EpochReport describes the objects of one format or restore.
