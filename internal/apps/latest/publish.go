@@ -76,9 +76,6 @@ func (s *Server) publishIfDue(v *view, receiver *tidewater.Receiver, before newe
 	case now.prefixes.coverAll(s.prefixes) && now.index != before.index:
 		return now, nil // Another view has published since the last look.
 	case !s.prefixes.coverAll(now.prefixes):
-		if now.prefixes.coverAll(s.prefixes) {
-			return now, nil
-		}
 		return now, fmt.Errorf("the snapshots of %q have the prefixes %.60q, which this view would drop: give all publishers the same --latest, "+
 			"give this one its own --latest-snapshots, or retire those", s.config.Application, now.prefixes)
 	}

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/tidewater"
@@ -53,6 +54,7 @@ type Config struct {
 type Server struct {
 	config   Config
 	prefixes prefixes
+	disk     *patientDisk
 	// These are set by Mount.
 	folder  folder
 	toCores transport.Network
@@ -87,8 +89,8 @@ func New(config Config) (*Server, error) {
 	if len(config.Prefixes) == 0 || config.Application == "" || config.PublishEvery <= 0 {
 		return nil, errors.New("a view needs a prefix, a name for its snapshots, and a time between them that is above 0")
 	}
-	config.Disk = cmp.Or(config.Disk, vfs.Default)
-	return &Server{config: config, prefixes: prefixesOf(config.Prefixes), trouble: errOpening, changed: make(chan struct{})}, nil
+	disk := &patientDisk{FS: cmp.Or(config.Disk, vfs.Default)}
+	return &Server{config: config, prefixes: prefixesOf(config.Prefixes), disk: disk, trouble: errOpening, changed: make(chan struct{})}, nil
 }
 
 // SetCores implements receiver.Service.
@@ -161,7 +163,7 @@ func (s *Server) keep(ctx context.Context, receiver *tidewater.Receiver) error {
 			s.set(nil, nil, explain(context.Cause(life)))
 		})
 	}
-	db, err := openDatabase(s.config.Disk, s.folder.path(s.folder.own), s.config.Logger, fail)
+	db, err := openDatabase(s.disk, s.folder.path(s.folder.own), s.config.Logger, fail)
 	useless := errors.Is(err, errDamaged)
 	if err != nil {
 		fail(err)
@@ -193,7 +195,7 @@ func explain(err error) error {
 }
 
 // follow runs a replica until life ends, and reports whether the database is then useless.
-func (s *Server) follow(life context.Context, db *database, receiver *tidewater.Receiver, fail func(error)) (useless bool) {
+func (s *Server) follow(life context.Context, db *pebble.DB, receiver *tidewater.Receiver, fail func(error)) (useless bool) {
 	v := &view{id: rand.Uint64(), life: life, fail: fail}
 	var err error
 	if v.store, err = newStore(db, s.prefixes); err == nil {
@@ -286,10 +288,10 @@ func (s *Server) hindrance() error {
 	if s.view != nil {
 		store = s.view.store
 	}
-	switch {
+	switch stalled := s.disk.trouble(); {
+	case stalled != nil:
+		return stalled
 	case store == nil:
-	case store.db.full.Load():
-		return errDiskFull
 	case store.loading.Load():
 		return errLoading
 	case errors.Is(s.trouble, errBuilding):

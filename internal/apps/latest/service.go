@@ -37,7 +37,7 @@ var errOtherView = errors.New("the page is of another receiver, or of a view tha
 
 // Mount serves LatestService on a node, which is then ready only while the view is whole.
 func (s *Server) Mount(n *node.Node, toCores transport.Network) {
-	s.folder, s.toCores = folderOf(s.config.Disk, s.config.Dir, n.Credentials().Cluster(), s.prefixes), toCores
+	s.folder, s.toCores = folderOf(s.disk.FS, s.config.Dir, n.Credentials().Cluster(), s.prefixes), toCores
 	n.Describe(s.describe)
 	path, handler := tidewaterv1connect.NewLatestServiceHandler(service{s},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt), rpc.StrictJSON())

@@ -50,7 +50,7 @@ func readHead(r *codec.Reader) head {
 
 // store is a replica.Store. Only the holder of the replica's turn uses head, or writes.
 type store struct {
-	db       *database
+	db       *pebble.DB
 	prefixes prefixes
 	head     head
 	// next is the head's index, for status.
@@ -60,7 +60,7 @@ type store struct {
 }
 
 // newStore reads the head, and deletes what a crash has left of a snapshot's load.
-func newStore(db *database, keys prefixes) (*store, error) {
+func newStore(db *pebble.DB, keys prefixes) (*store, error) {
 	s := &store{db: db, prefixes: keys}
 	text, err := valueOf(db, headKey)
 	if err != nil {
@@ -96,7 +96,7 @@ func (s *store) commit(batch *pebble.Batch, h head) error {
 	h.count = s.head.count + 1
 	_ = batch.Set(headKey, h.append(nil), nil)
 	_ = batch.Merge(countKey, []byte{1}, nil)
-	if err := s.db.commit(batch, pebble.NoSync); err != nil {
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return err
 	}
 	s.head = h
@@ -117,9 +117,7 @@ func (s *store) sync() error {
 	if !s.unsynced.Swap(false) {
 		return nil
 	}
-	batch := s.db.NewBatch()
-	_ = batch.LogData(nil, nil)
-	return s.db.commit(batch, pebble.Sync)
+	return s.db.LogData(nil, pebble.Sync)
 }
 
 func (s *store) markWhole() error {
