@@ -203,6 +203,7 @@ func latestCommand(c *v1.Command, epochs []uint64, place int) Command {
 	command := Command{
 		Index: c.GetIndex(), Client: c.GetClient(), Seq: c.GetSeq(), Sender: c.GetSender(), Key: []byte(c.GetKey()), Data: c.GetData(),
 		Time: c.GetTime().AsTime(), LeaseTime: stream.Time(c.GetLeaseTimeUs()).UTC(), Restores: c.GetRestores(), Proof: c.GetProof(),
+		GroupEnd: c.GetGroupEnd(),
 	}
 	if place < len(epochs) {
 		command.Epoch = epochs[place]

@@ -163,6 +163,7 @@ func (s *store) Apply(_ context.Context, commands []tidewater.Command) ([]struct
 func appendRecord(b []byte, c *tidewater.Command, m *v1.Command) ([]byte, error) {
 	m.Index, m.Client, m.Seq, m.Sender, m.Data, m.Proof, m.Restores = c.Index, c.Client, c.Seq, c.Sender, c.Data, c.Proof, c.Restores
 	m.Time, m.LeaseTimeUs = timestamppb.New(c.Time), uint64(c.LeaseTime.UnixMicro()) // every command with a key has both
+	m.GroupEnd = c.GroupEnd
 	return proto.MarshalOptions{}.MarshalAppend(binary.AppendUvarint(b, c.Epoch), m)
 }
 
