@@ -18,7 +18,7 @@ const maxIssuedAtOnce = 100_000
 type issueCommand struct {
 	authorityFlag
 	requestFlag
-	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,operator,monitor,core"`
+	Role  identity.Role `arg:"" help:"One of: ${enum}." enum:"receiver,client,reader,operator,monitor,core"`
 	Names nameList      `arg:"" name:"name" help:"The holders' names."`
 	Count int           `help:"Issue so many, numbered: depot with 2500 gives depot-0001 to depot-2500. Revoked names are left out, and without --renew those that have credentials." placeholder:"N"`
 	Valid time.Duration `help:"How long the credentials last." default:"365d"`

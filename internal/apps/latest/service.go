@@ -41,9 +41,8 @@ func (s *Server) Mount(n *node.Node, toCores transport.Network) {
 	n.Describe(s.describe)
 	path, handler := tidewaterv1connect.NewLatestServiceHandler(service{s},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt), rpc.StrictJSON())
-	readers := []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}
-	n.Mount(path, handler, rpc.Access{Roles: readers})
-	n.Mount(tidewaterv1connect.LatestServiceListProcedure, handler, rpc.Access{Roles: readers, MaxCalls: maxLists})
+	n.Mount(path, handler, rpc.Access{Roles: identity.ReadingRoles()})
+	n.Mount(tidewaterv1connect.LatestServiceListProcedure, handler, rpc.Access{Roles: identity.ReadingRoles(), MaxCalls: maxLists})
 }
 
 type service struct{ *Server }

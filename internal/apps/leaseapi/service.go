@@ -37,7 +37,7 @@ func (s *Server) Mount(n *node.Node, _ transport.Network) {
 	n.Mount(path, handler, submitters)
 	n.Mount(tidewaterv1connect.LeaseServiceAcquireProcedure, handler, submitters)
 	// A lease's name, holder and token come from commands, which a monitor may not read.
-	readers := rpc.Access{Roles: []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}, MaxCalls: maxCalls}
+	readers := rpc.Access{Roles: identity.ReadingRoles(), MaxCalls: maxCalls}
 	n.Mount(tidewaterv1connect.LeaseServiceWatchProcedure, handler, readers)
 }
 

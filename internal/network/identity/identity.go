@@ -33,12 +33,16 @@ const (
 	Core     Role = "core"     // votes, signs the stream and relays it
 	Receiver Role = "receiver" // relays and reads the stream
 	Client   Role = "client"   // submits and reads
+	Reader   Role = "reader"   // only reads
 	Operator Role = "operator" // is a client that may also administer
 	Monitor  Role = "monitor"  // sees status and metrics, and no commands
 )
 
 // Roles returns every role.
-func Roles() []Role { return []Role{Core, Receiver, Client, Operator, Monitor} }
+func Roles() []Role { return []Role{Core, Receiver, Client, Reader, Operator, Monitor} }
+
+// ReadingRoles returns those that may see commands.
+func ReadingRoles() []Role { return []Role{Core, Receiver, Client, Reader, Operator} }
 
 // IsNode reports whether holders of the role accept connections.
 func (r Role) IsNode() bool { return r == Core || r == Receiver }

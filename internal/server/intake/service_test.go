@@ -92,7 +92,7 @@ func TestUnaryCalls(t *testing.T) {
 		check(0, 0, "refused", 0, code)
 	}
 	c.setState(intake.Serving)
-	for _, role := range []identity.Role{identity.Receiver, identity.Monitor} {
+	for _, role := range []identity.Role{identity.Receiver, identity.Reader, identity.Monitor} {
 		service = as(role)
 		check(0, 0, "forbidden", 0, connect.CodePermissionDenied)
 	}

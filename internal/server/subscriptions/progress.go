@@ -3,12 +3,14 @@ package subscriptions
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/subscribe"
+	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
@@ -23,6 +25,9 @@ func caller(ctx context.Context, given *v1.Subscriber) (progress.Subscriber, err
 		Name: given.GetName(), Worker: given.GetWorker(), Instance: given.GetInstance(), Guest: given.GetGuest(),
 		Unheard: given.GetStray(), Holder: rpc.Caller(ctx).Name, ReadsFormat: given.GetReadsFormat(),
 		Age: time.Duration(min(given.GetAgeMs(), maxAgeMs)) * time.Millisecond,
+	}
+	if who.Name != "" && rpc.Caller(ctx).Role == identity.Reader {
+		return who, connect.NewError(connect.CodePermissionDenied, errors.New("a reader's subscription can have no name, since await and the retention go by those"))
 	}
 	if given != nil && (who.Name != "" || who.Worker != "" || who.Instance == 0) {
 		if err := who.Check(); err != nil {
