@@ -144,6 +144,9 @@ func (c *submitCommand) input(ctx context.Context, credentialsFile string) (iter
 		}
 		return withKey(key, withoutBlankEnd(lines(r)))
 	}
+	if c.grouped() { // It is read whole anyway.
+		return read(&pipedInput{ctx: ctx, Reader: os.Stdin}), nil
+	}
 	credentials, err := identity.Load(credentialsFile)
 	if err != nil {
 		return nil, err

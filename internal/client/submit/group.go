@@ -16,8 +16,12 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// reservedPrefix starts the keys of Tidewater's own packages.
-const reservedPrefix = "tidewater/"
+const (
+	// reservedPrefix starts the keys of Tidewater's own packages.
+	reservedPrefix = "tidewater/"
+	// maxProofBytes keeps a request within its size, since line ends in a proof are skipped.
+	maxProofBytes = 512
+)
 
 // The root package exports and documents these.
 var (
@@ -86,8 +90,9 @@ func (c *Client) newGroup(group *v1.SubmitGroupRequest) (*command, error) {
 	for i, keyed := range group.GetCommands() {
 		own.Commands[i] = &v1.KeyedCommand{Key: keyed.GetKey(), Data: slices.Clone(keyed.GetData())}
 	}
-	if at := group.GetUnchangedSince(); at != nil {
-		own.UnchangedSince = &v1.Position{FromIndex: at.GetFromIndex(), Epoch: at.GetEpoch(), Proof: at.GetProof()}
+	if since := group.GetUnchangedSince(); since != nil {
+		at := PositionOf(since)
+		own.UnchangedSince = &v1.Position{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}
 	}
 	return &command{group: own, groupBytes: GroupBytes(own)}, nil
 }
@@ -146,6 +151,9 @@ func checkCommands(commands []*v1.KeyedCommand) error {
 }
 
 func checkCondition(group *v1.SubmitGroupRequest) error {
+	if len(group.ProtoReflect().GetUnknown()) > 0 {
+		return errors.New("it has a field that this version does not know, and which may be a condition")
+	}
 	if group.GetUnchangedSince() == nil {
 		if len(group.GetCheck()) > 0 {
 			return errors.New("keys to check need a position, since which they are to be unchanged")
@@ -156,8 +164,8 @@ func checkCondition(group *v1.SubmitGroupRequest) error {
 	if at.Index > 1 && at.Epoch == 0 {
 		return errors.New("the position has no epoch, so it could be of any history; give it whole, as it came with the read")
 	}
-	if _, err := at.ReadProof(); err != nil {
-		return err
+	if _, err := at.ReadProof(); err != nil || len(at.Proof) > maxProofBytes {
+		return history.ErrBadProof
 	}
 	return checkKeys(group)
 }

@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/consensus/sequencer"
+	"tidewater.example/tidewater/internal/history"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/server/intake"
 	"tidewater.example/tidewater/internal/stream"
@@ -98,6 +100,7 @@ func TestAGroupPastALimitIsRefusedOnEveryWay(t *testing.T) {
 	ways := []tidewaterv1connect.SubmitServiceClient{
 		d.service(identity.Client, "app", connect.WithGRPC()), d.service(identity.Client, "app", connect.WithProtoJSON()),
 	}
+	proof := history.Lineage{Epoch: epoch}.ProofAt(2, stream.Format7)
 	for says, g := range map[string]*v1.SubmitGroupRequest{
 		"has 0":              group(nil),
 		"has 129":            group(nil, numberedKeys(129)...),
@@ -110,6 +113,7 @@ func TestAGroupPastALimitIsRefusedOnEveryWay(t *testing.T) {
 		"is empty":           checking(group(from(1), "a"), ""),
 		"covers no key":      group(from(1), "", ""),
 		"has no epoch":       group(&v1.Position{FromIndex: 2}, "a"),
+		"give it whole":      group(&v1.Position{FromIndex: 2, Epoch: epoch.Number, Proof: proof + strings.Repeat("\n", 512)}, "a"),
 		"cut short":          group(&v1.Position{FromIndex: 2, Epoch: epoch.Number, Proof: "AgOBgI"}, "a"),
 	} {
 		errs := []error{client.SubmitGroup(t.Context(), g).Err}
@@ -129,6 +133,11 @@ func TestAGroupPastALimitIsRefusedOnEveryWay(t *testing.T) {
 		if err := c.call("app").Send(piped); connect.CodeOf(err) != connect.CodeInvalidArgument {
 			t.Errorf("%s, in a pipeline: %v", says, err)
 		}
+	}
+	later := group(nil, "a")
+	later.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	if got := outcomeOf(t, ways[0], 0, 0, later); got != "invalid_argument" {
+		t.Errorf("with an unknown field: %s", got)
 	}
 	c.expectLog()
 
