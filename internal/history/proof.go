@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -106,7 +105,8 @@ func decodeProof(data []byte) (proof Proof, whole bool) {
 	if r.Close() != nil {
 		return Proof{}, false
 	}
-	return proof, bytes.Equal(data, appendChecksum(bytes.Clone(data[:len(data)-crc32.Size])))
+	body := len(data) - crc32.Size
+	return proof, binary.LittleEndian.Uint32(data[body:]) == crc32.ChecksumIEEE(data[:body])
 }
 
 // Matches reports whether the block at the proof's index ends the very same commands, whatever their epochs.
