@@ -7,6 +7,8 @@ import (
 	"tidewater.example/tidewater"
 )
 
+func TestConditionDocs(t *testing.T) { runConsoleBlocks(t, "conditions.md", "--latest", "route/") }
+
 // isRejected runs the program, which must print nothing, name the cause and exit 3.
 func isRejected(t *testing.T, cause string, args ...string) {
 	t.Helper()
