@@ -27,8 +27,8 @@ type ReceiverConfig struct {
 	// Zone names the place where it is, such as its region, as that is named on the
 	// other nodes there. It defaults to the zone in its credentials, and may stay empty.
 	Zone string
-	// DataDir is a folder of the receiver's own, or empty. With one, it keeps up to 1 GiB of
-	// recent history there for other receivers, which then catch up sooner, and revocations.
+	// DataDir is a folder of the receiver's own, or empty. With one, it keeps revocations there, and up to 1 GiB of
+	// the stream: for subscriptions that come back while it is cut off, also after its restart, and for other receivers.
 	DataDir string
 	// Logger defaults to none. A receiver is quiet while all is well.
 	Logger *slog.Logger

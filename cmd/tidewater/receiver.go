@@ -38,8 +38,8 @@ func (f nodeFlags) config(dataDir string) (node.Config, error) {
 
 type receiverCommand struct {
 	nodeFlags
-	DataDir  string `help:"A folder in which to keep revocations across restarts, and recent history for other receivers. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
-	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder that history may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
+	DataDir  string `help:"A folder in which to keep revocations, and the stream for applications and receivers that return. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
+	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder the stream may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
 	leaseFlags
 	gatewayFlags
 	latestFlags

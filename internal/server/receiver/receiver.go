@@ -28,7 +28,7 @@ type Config struct {
 	Seeds []string
 	// Policy is nil for the self-tuning one.
 	Policy gossip.Policy
-	// Spool says where it keeps history for neighbors that return, if anywhere.
+	// Spool says where it keeps the stream for applications and neighbors that return, if anywhere.
 	Spool relay.SpoolConfig
 	// Watch, if set, is handed a cheap way to read gossip's counters.
 	Watch func(counters func() *v1.Counters)

@@ -14,7 +14,6 @@ import (
 
 	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/server/relay/spool"
-	"tidewater.example/tidewater/internal/stream"
 )
 
 // fast is a stream of 4 MiB a second, and slow one of 32 KiB.
