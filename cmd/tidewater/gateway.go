@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 
+	"tidewater.example/tidewater/internal/apps/gateway"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/server/receiver"
 )
 
 // gatewayFlags give a receiver a client's credentials.
@@ -17,6 +19,16 @@ func (f gatewayFlags) submitter() (*identity.Credentials, error) {
 		return nil, nil
 	}
 	return loadSubmitter("--submit-as", f.SubmitAs)
+}
+
+// addGateway adds the service to a receiver, if it is wanted, and returns what ends it.
+func (f gatewayFlags) addGateway(config *receiver.Config) (end func(), err error) {
+	if credentials, err := f.submitter(); credentials == nil {
+		return func() {}, err
+	}
+	server := gateway.New(f.SubmitAs)
+	config.Services = append(config.Services, server)
+	return server.Close, nil
 }
 
 // loadSubmitter loads the file that a flag names, and refuses credentials that may not submit.

@@ -60,9 +60,11 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 	defer probes.close()
 	full := receiver.Config{Node: config, Seeds: c.Cores, Spool: relay.SpoolConfig{Dir: c.DataDir, Bytes: int64(c.SpoolMiB) << 20}}
 	ctx, full.Ended = context.WithCancelCause(ctx)
-	if _, err := c.submitter(); err != nil {
+	closeGateway, err := c.addGateway(&full)
+	if err != nil {
 		return err
 	}
+	defer closeGateway()
 	leases, err := c.leaseServer(&full)
 	if err != nil {
 		return err

@@ -22,6 +22,8 @@ type coreBook struct {
 	aliases []string
 	// last is where one answered last.
 	last string
+	// watcher, unless nil, is told the certain ones when they change. It must not wait.
+	watcher func(certain []string)
 }
 
 func isListOfCores(addresses []string) bool {
@@ -41,6 +43,7 @@ func (b *coreBook) noteRumor(cores []string) {
 func (b *coreBook) noteCore(address string, cores []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	was := union(b.aliases, b.listed)
 	if isListOfCores(cores) && !slices.Equal(cores, b.listed) {
 		b.listed, b.aliases = cores, nil // an alias may be that of a core that has left
 	}
@@ -49,6 +52,17 @@ func (b *coreBook) noteCore(address string, cores []string) {
 		b.aliases = union([]string{address}, b.aliases)
 		b.aliases = b.aliases[:min(len(b.aliases), maxAliases)]
 	}
+	if now := union(b.aliases, b.listed); b.watcher != nil && !slices.Equal(now, was) {
+		b.watcher(now)
+	}
+}
+
+// watch sets the watcher, and tells it at once.
+func (b *coreBook) watch(watcher func(certain []string)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.watcher = watcher
+	watcher(union(b.aliases, b.listed))
 }
 
 // certain returns the addresses for which it has a core's own word, the aliases first.

@@ -73,7 +73,13 @@ func (r *Reporter) Close() {
 // Cores returns the cores' addresses, as far as they are known.
 func (r *Reporter) Cores() []string { return r.cores.known() }
 
-// IsCore reports an address that a core has listed, or has answered at.
+// CertainCores returns the addresses that a core has listed, or has answered at.
+func (r *Reporter) CertainCores() []string { return r.cores.certain() }
+
+// WatchCores tells of those now, and at each change. The watcher must not wait, or call the Reporter.
+func (r *Reporter) WatchCores(watcher func(certain []string)) { r.cores.watch(watcher) }
+
+// IsCore reports one of those.
 func (r *Reporter) IsCore(address string) bool { return slices.Contains(r.cores.certain(), address) }
 
 // direct tells another receiver where the cores are. It names first those that this one is sure to reach.

@@ -68,6 +68,7 @@ type Node struct {
 	renewals    *renewal.Keeper
 	operations  *operations.Service
 	wanted      Wanted
+	carry       CarryFunc // nil at a core
 	refusals    atomic.Uint64
 	// refusalLogged is when a refusal was last logged, in Unix seconds.
 	refusalLogged atomic.Int64

@@ -183,10 +183,14 @@ func (n *Node) acceptLoop() {
 }
 
 func (n *Node) admit(handshake *quota.Handshake) {
-	s, err := n.endpoint.AcceptPaced(n.ctx, handshake, n.protocols())
-	if err == nil {
-		n.route(s, handshake.Done)
-	} else if !hungUp(err) {
+	own, err := n.divert(handshake)
+	if own != nil {
+		var s *transport.Session
+		if s, err = n.endpoint.AcceptPaced(n.ctx, own, n.protocols()); err == nil {
+			n.route(s, handshake.Done)
+		}
+	}
+	if err != nil && !hungUp(err) {
 		n.refused(handshake.RemoteAddr().String(), err)
 	}
 }

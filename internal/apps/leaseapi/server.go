@@ -35,7 +35,7 @@ type Config struct {
 	// PublishEvery is how often the table is published, if the credentials may do that.
 	PublishEvery time.Duration
 	Logger       *slog.Logger
-	// Network is TCP if nil.
+	// Network leads to the cores, and is TCP if nil. Mount replaces it by the receiver's way to them.
 	Network transport.Network
 }
 

@@ -29,7 +29,8 @@ const (
 )
 
 // Mount serves LeaseService on a node, which is then ready only while the Server answers.
-func (s *Server) Mount(n *node.Node, _ transport.Network) {
+func (s *Server) Mount(n *node.Node, toCores transport.Network) {
+	s.config.Network = toCores
 	n.Describe(func(status *v1.NodeStatus) { s.describe(n, status) })
 	path, handler := tidewaterv1connect.NewLeaseServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), rpc.StrictJSON())
 	// Each has its own limit, so that callers who wait cannot keep a holder from renewing.

@@ -75,10 +75,9 @@ func testAWaiterWhoseMachineHasDiedGetsNoLease(t *testing.T) {
 	}
 	t.Cleanup(func() { n.Close(); _ = receiver.Close() })
 	s := New(Config{
-		Credentials: cluster.File(identity.Client, "leases"), Cores: cluster.Addresses, Network: cluster.Network,
-		Logger: slog.New(slog.DiscardHandler),
+		Credentials: cluster.File(identity.Client, "leases"), Cores: cluster.Addresses, Logger: slog.New(slog.DiscardHandler),
 	})
-	s.Mount(n, nil)
+	s.Mount(n, cluster.Network)
 	n.Serve()
 	tasks.Go(func() { s.Run(ctx, receiver) })
 	acquire := func(holder string, ttl time.Duration) error {

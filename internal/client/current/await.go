@@ -21,7 +21,11 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-const maxTimeout = time.Hour
+const (
+	maxTimeout = time.Hour
+	// watchEvery and hedgeAfter together are what a core that hangs costs those who wait at it.
+	watchEvery = stream.DeliveryDeadline / 10
+)
 
 // ErrNotExpected says that there is nobody to wait for.
 var ErrNotExpected = errors.New("no depot is expected to have the subscription")
@@ -105,10 +109,40 @@ var remedies = []struct{ reason, text string }{
 		"and say so with tidewater expect DEPOT, or once for all cores with tidewater expect CORE"},
 }
 
-// Await waits at a core, and at another if that one fails. It returns how many depots have applied the index.
+// Await is Ask, with errors for all but a yes. It returns how many depots have applied the index.
 func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
+	response, err := c.Ask(ctx, &a)
+	switch {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return 0, a.NotExpected()
+	case connect.CodeOf(err) == connect.CodeAborted:
+		return 0, ErrRosterIncomplete
+	case err != nil:
+		return 0, cmp.Or(a.undone(err), err)
+	case response.GetApplied() && !a.Declared && !response.GetWholeRoster():
+		return 0, errOldCore
+	}
+	expected := int(response.GetExpected())
+	if response.GetApplied() {
+		return expected, nil
+	}
+	late := &StragglersError{Index: a.Index, Expected: expected}
+	for _, s := range response.GetStragglers() {
+		late.Stragglers = append(late.Stragglers, Straggler{s.GetReceiver(), s.GetReason(), s.GetAppliedIndex()})
+	}
+	return expected - len(late.Stragglers), late
+}
+
+// undone returns nil unless a core says that the command is, or may be, of another history.
+func (a Arrival) undone(err error) error {
+	return subscribe.FinalError(err, subscribe.Position{Index: a.Index, Epoch: a.Epoch})
+}
+
+// Ask waits at a core, and at another if that one fails or hangs. It returns the answer as it came.
+// It gives the Arrival an epoch if there is a restore meanwhile.
+func (c *Client) Ask(ctx context.Context, a *Arrival) (*v1.AwaitResponse, error) {
 	if err := a.Check(); err != nil {
-		return 0, err
+		return nil, err
 	}
 	until := time.Now().Add(a.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, until.Add(roundLimit))
@@ -119,7 +153,7 @@ func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 	for {
 		core := c.read(finding)
 		if core.err != nil {
-			return 0, core.err
+			return nil, core.err
 		}
 		// After a restore during the wait, the index may be another command's.
 		firstEpoch = cmp.Or(firstEpoch, core.at.Next.LastEpoch)
@@ -127,41 +161,41 @@ func (c *Client) Await(ctx context.Context, a Arrival) (depots int, err error) {
 			a.Epoch = cmp.Or(a.Epoch, firstEpoch)
 		}
 		a.Timeout = max(time.Until(until), 0)
-		depots, err = c.awaitAt(ctx, core.node, a)
-		_, failedCall := errors.AsType[*connect.Error](err)
-		if !failedCall || wake.After(finding, retryAfter) != nil {
-			return depots, err
+		response, err := c.awaitAt(ctx, core.node, *a)
+		code := connect.CodeOf(err)
+		if err == nil || code == connect.CodeNotFound || code == connect.CodeAborted || a.undone(err) != nil {
+			return response, err
+		}
+		if code != connect.CodeCanceled {
+			_ = wake.After(finding, retryAfter) // see below
+		}
+		if finding.Err() != nil {
+			return nil, err
 		}
 	}
 }
 
-// awaitAt returns a *connect.Error if another try may end otherwise.
-func (c *Client) awaitAt(ctx context.Context, core string, a Arrival) (depots int, err error) {
-	limit := connect.WithReadMaxBytes(transport.MaxFrameBytes)
-	service := tidewaterv1connect.NewAwaitServiceClient(c.HTTP, "https://"+core, limit)
+// awaitAt makes one call. It cancels that once another core has given a read index in this one's place,
+// unless so little time is left that the answer is due.
+func (c *Client) awaitAt(ctx context.Context, core string, a Arrival) (*v1.AwaitResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		watching, stop := context.WithTimeout(ctx, a.Timeout-watchEvery)
+		defer stop()
+		for wake.After(watching, watchEvery) == nil {
+			if other := c.read(watching); other.err == nil && other.node != core {
+				cancel()
+			}
+		}
+	}()
+	service := tidewaterv1connect.NewAwaitServiceClient(c.HTTP, "https://"+core, connect.WithReadMaxBytes(transport.MaxFrameBytes))
 	response, err := service.Await(ctx, connect.NewRequest(&v1.AwaitRequest{
 		Index: a.Index, Epoch: a.Epoch, Name: a.Name, Zone: a.Zone, TimeoutMs: uint32(a.Timeout.Milliseconds()),
 		Declared: a.Declared,
 	}))
-	if connect.CodeOf(err) == connect.CodeNotFound {
-		return 0, a.NotExpected()
-	}
-	if connect.CodeOf(err) == connect.CodeAborted {
-		return 0, ErrRosterIncomplete
-	}
 	if err != nil {
-		return 0, cmp.Or(subscribe.FinalError(err, subscribe.Position{Index: a.Index, Epoch: a.Epoch}), err)
+		return nil, err
 	}
-	expected := int(response.Msg.GetExpected())
-	if response.Msg.GetApplied() && !a.Declared && !response.Msg.GetWholeRoster() {
-		return 0, errOldCore
-	}
-	if response.Msg.GetApplied() {
-		return expected, nil
-	}
-	late := &StragglersError{Index: a.Index, Expected: expected}
-	for _, s := range response.Msg.GetStragglers() {
-		late.Stragglers = append(late.Stragglers, Straggler{s.GetReceiver(), s.GetReason(), s.GetAppliedIndex()})
-	}
-	return expected - len(late.Stragglers), late
+	return response.Msg, nil
 }

@@ -187,6 +187,9 @@ func (c *Chooser) addLinks(want int, stranded bool) {
 	if !c.reached(l.heldUntil) || canWait && !c.reached(l.mendAt) {
 		return
 	}
+	if stranded {
+		c.dialWithinReach()
+	}
 	if stranded && c.someRefuse() { // Commands are refused only when every core has had its say.
 		want = len(c.cores)
 	}
@@ -200,6 +203,25 @@ func (c *Chooser) addLinks(want int, stranded bool) {
 			return
 		}
 		c.dial(next)
+	}
+}
+
+// dialWithinReach is for a client behind a firewall, which may reach only its receiver. Dials of addresses
+// that have never answered must not keep it from that one.
+func (c *Chooser) dialWithinReach() {
+	var fit Set
+	for i := range c.cores {
+		k := &c.cores[i]
+		switch {
+		case k.reach() == unknownDistance:
+		case c.links.kept.Has(i):
+			return
+		case c.reached(k.dialAt):
+			fit |= 1 << i
+		}
+	}
+	if c.links.kept != 0 && fit != 0 {
+		c.dial(c.nearest(fit, (*core).reach))
 	}
 }
 

@@ -272,6 +272,10 @@ func (c *Credentials) ClientTLS(servers []Role, protocols ...string) *tls.Config
 		protocols = append(slices.Clip(protocols), OperatorHint)
 	}
 	config := baseTLS(protocols)
+	// A receiver carries such a caller to some core. Nodes and operators must reach the very one that they dial.
+	if c.Self().Role == Client && slices.Equal(servers, []Role{Core}) {
+		config.ServerName = CoreServerName
+	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() }
 	// A node is known by its certified name and role, not by its address, so
 	// VerifyConnection stands in for the standard check of a host name.

@@ -14,7 +14,8 @@ import (
 var servedBy = map[string]string{
 	tidewaterv1connect.LatestServiceName:        "a receiver that runs with --latest",
 	tidewaterv1connect.LeaseServiceName:         "a receiver that runs with --leases",
-	tidewaterv1connect.SubmitServiceName:        "a core",
+	tidewaterv1connect.SubmitServiceName:        "a core, or a receiver that runs with --submit-as",
+	tidewaterv1connect.AwaitServiceName:         "a core, or a receiver that runs with --submit-as",
 	tidewaterv1connect.PublishServiceName:       "a core",
 	tidewaterv1connect.SnapshotAdminServiceName: "a core",
 	tidewaterv1connect.ArchiveServiceName:       "a core",

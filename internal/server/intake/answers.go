@@ -105,7 +105,7 @@ var verdicts = [...]v1.Verdict{
 
 // hear passes on an outcome of a caller's client.
 func (in *Intake) hear(s *caller, o *sequencer.Outcome) {
-	if (o.Holder != 0 && o.Holder != s.holder.id) || o.Turn != s.turn {
+	if (o.Holder != 0 && o.Holder != s.owner) || o.Turn != s.turn {
 		return
 	}
 	end := min(o.Seq+o.Count, s.sentEnd)

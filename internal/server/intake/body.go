@@ -34,6 +34,7 @@ func (in *Intake) withCaller(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v, ctx := visit{caller: in.open(rpc.Caller(r.Context()))}, r.Context()
 		defer in.end(v.caller)
+		v.caller.owner = ownerOf(ctx, v.caller.name)
 		defer in.join(v.caller, r.RemoteAddr)()
 		body := newUpload(w, r.Body, in.uploadPatience)
 		defer body.end()

@@ -36,6 +36,8 @@ type caller struct {
 	// wake is signalled when next is set.
 	wake   wake.Signal
 	holder *holder
+	// owner is whose ids and sessions it may use: its holder, unless it calls on another's behalf.
+	owner sequencer.Holder
 	// connection is nil but for a call over HTTP.
 	connection *connection
 
@@ -95,7 +97,7 @@ func (in *Intake) open(peer identity.Peer) *caller {
 		h = &holder{id: id, lines: map[stream.ClientID]*line{}}
 		in.holders[id] = h
 	}
-	s := &caller{wake: wake.New(), holder: h, name: peer.Name, allowed: peer.Allowed, call: rand.Uint64()}
+	s := &caller{wake: wake.New(), holder: h, owner: id, name: peer.Name, allowed: peer.Allowed, call: rand.Uint64()}
 	h.callers++
 	in.callers[s] = struct{}{}
 	return s
@@ -238,7 +240,7 @@ func (in *Intake) accept(ctx context.Context, s *caller, r *v1.PipelineRequest, 
 		return err
 	}
 	origin := sequencer.Origin{
-		Client: client, Name: s.name, From: s.holder.id, Turn: s.turn, Call: s.call, Acknowledged: r.GetAcknowledged(),
+		Client: client, Name: s.name, From: s.owner, Turn: s.turn, Call: s.call, Acknowledged: r.GetAcknowledged(),
 	}
 	if in.state.refuses() {
 		in.refuse(s, origin, r.GetFirstSeq(), count)

@@ -12,8 +12,8 @@ import (
 	"tidewater.example/tidewater/internal/network/rpc"
 )
 
-// countingCodecs refuse a request of too many commands before they decode it.
-func countingCodecs() connect.HandlerOption {
+// CountingCodecs refuse a request of too many commands before they decode it.
+func CountingCodecs() connect.HandlerOption {
 	return connect.WithHandlerOptions(connect.WithCodec(protoCodec{}),
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}))
 }

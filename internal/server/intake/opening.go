@@ -21,7 +21,7 @@ func (in *Intake) register(s *caller, r *v1.PipelineRequest) {
 	case s.opening == nil:
 		open := r.GetOpen()
 		s.opening = &sequencer.Opening{
-			Request: rand.Uint64(), Owner: s.holder.id, Replaces: open.GetReplaces(),
+			Request: rand.Uint64(), Owner: s.owner, Replaces: open.GetReplaces(),
 			Name: open.GetSession(), Client: stream.ClientID(open.GetClient()), End: open.GetEnd(),
 		}
 		in.registeredAt, in.registering[s.opening.Request] = time.Now(), s

@@ -32,8 +32,8 @@ func (in *Intake) Mount(n *node.Node) {
 	// Commands are opaque, and compressing an answer costs more than sending it.
 	// Connect would also inflate a request to its end, however far past the limit.
 	path, handler := tidewaterv1connect.NewSubmitServiceHandler(service{in},
-		connect.WithCompression("gzip", nil, nil), countingCodecs())
-	n.Mount(path, in.withCaller(handler), rpc.Access{
+		connect.WithCompression("gzip", nil, nil), CountingCodecs())
+	n.Mount(path, onBehalf(n.Credentials(), in.withCaller(handler)), rpc.Access{
 		Roles: []identity.Role{identity.Client, identity.Operator}, MaxCalls: maxCalls,
 		Endless: path, // withCaller bounds each message
 	})
@@ -140,7 +140,7 @@ func (v service) ListSessions(
 	if state := v.in.currentState(); state.away() {
 		return nil, state.refusal()
 	}
-	sessions := v.in.core.Sessions(visitOf(ctx).caller.holder.id)
+	sessions := v.in.core.Sessions(visitOf(ctx).caller.owner)
 	slices.SortFunc(sessions, func(a, b sequencer.Session) int { return strings.Compare(a.Name, b.Name) })
 	list := new(v1.ListSessionsResponse)
 	for _, s := range sessions {

@@ -5,6 +5,7 @@ package receiver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
@@ -107,14 +108,20 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	}
 	n.Describe(r.Describe)
 	var telling sync.Mutex // so that the latest seeds are told last
+	var certain []string   // the cores by their own word, which seeds has only once an operator has changed them
+	tellServices := func() {
+		all := known.all()
+		all = append(all, slices.DeleteFunc(slices.Clone(certain), func(core string) bool { return slices.Contains(all, core) })...)
+		for _, service := range config.Services {
+			service.SetCores(all)
+		}
+	}
 	tell := func() {
 		telling.Lock()
 		defer telling.Unlock()
 		r.SetSeeds(known.all())
 		n.Renewals().SetSources(known.all())
-		for _, service := range config.Services {
-			service.SetCores(known.all())
-		}
+		tellServices()
 	}
 	n.OnHistory(func() {
 		known.learnHistory(n.Credentials())
@@ -129,8 +136,15 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 			tell()
 		}
 	})
+	reporter.WatchCores(func(cores []string) {
+		telling.Lock()
+		defer telling.Unlock()
+		certain = cores
+		tellServices()
+	})
 	heads.HTTP, heads.Cores = reporter.Current.HTTP, reporter.Current.Nodes
 	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.IsCore, mostTunnels(limits)).Serve)
+	n.Carry(tunnel.NewPassage(toCores, reporter.Current.HTTP.Do, reporter.CertainCores, mostPassages(limits)).Carry)
 	for _, service := range config.Services {
 		service.Mount(n, toCores)
 	}
@@ -154,6 +168,9 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 
 // mostTunnels gives their second sockets the eighth of the open files that a core keeps for its log.
 func mostTunnels(limits quota.Limits) int { return limits.Nodes / 3 }
+
+// mostPassages keeps strangers, at two sockets each, to a tenth of the open files.
+func mostPassages(limits quota.Limits) int { return limits.Users / 8 }
 
 // Open starts a reader of the stream.
 func (r *Receiver) Open() (subscribe.Cursor, error) { return r.own.Open() }
