@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync"
 
 	"tidewater.example/tidewater"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -37,9 +38,11 @@ func (f nodeFlags) config(dataDir string) (node.Config, error) {
 
 type receiverCommand struct {
 	nodeFlags
-	DataDir  string `help:"A folder in which to keep revocations across restarts, and recent history for other receivers. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
-	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder that history may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
+	DataDir  string `help:"A folder in which to keep revocations, and the stream for applications and receivers that return. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
+	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder the stream may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
 	leaseFlags
+	gatewayFlags
+	latestFlags
 }
 
 func (c *receiverCommand) Run(ctx context.Context) error {
@@ -57,7 +60,16 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 	defer probes.close()
 	full := receiver.Config{Node: config, Seeds: c.Cores, Spool: relay.SpoolConfig{Dir: c.DataDir, Bytes: int64(c.SpoolMiB) << 20}}
 	ctx, full.Ended = context.WithCancelCause(ctx)
+	closeGateway, err := c.addGateway(&full)
+	if err != nil {
+		return err
+	}
+	defer closeGateway()
 	leases, err := c.leaseServer(&full)
+	if err != nil {
+		return err
+	}
+	view, err := c.latestServer(&full, c.SubmitAs)
 	if err != nil {
 		return err
 	}
@@ -66,10 +78,15 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	probes.follow(server.Status)
+	var viewing sync.WaitGroup
+	if view != nil {
+		viewing.Go(func() { view.Run(ctx, server) })
+	}
 	if leases != nil {
 		leases.Run(ctx, server)
 	}
 	<-ctx.Done()
+	viewing.Wait()
 	if cause := context.Cause(ctx); errors.Is(cause, tidewater.ErrLaterFormat) {
 		return errors.Join(cause, server.Close())
 	}

@@ -21,7 +21,7 @@ func (in *Intake) register(s *caller, r *v1.PipelineRequest) {
 	case s.opening == nil:
 		open := r.GetOpen()
 		s.opening = &sequencer.Opening{
-			Request: rand.Uint64(), Owner: s.holder.id, Replaces: open.GetReplaces(),
+			Request: rand.Uint64(), Owner: s.owner, Replaces: open.GetReplaces(),
 			Name: open.GetSession(), Client: stream.ClientID(open.GetClient()), End: open.GetEnd(),
 		}
 		in.registeredAt, in.registering[s.opening.Request] = time.Now(), s
@@ -46,7 +46,7 @@ func (in *Intake) answerOpening(o *sequencer.Outcome) {
 	} else {
 		s.response().Opened = &v1.Opened{
 			Verdict: verdicts[o.Verdict], Replaces: s.opening.Replaces, Sum: uint64(o.Sum),
-			Session: &v1.OpenResponse{Client: uint64(o.Client), Turn: o.Turn, LastSeq: new(o.Index)},
+			Session: &v1.OpenResponse{Client: uint64(o.Client), Turn: o.Turn, LastSeq: new(o.Index), LastRejected: o.LastRejected},
 		}
 	}
 	in.endRegistration(s)
