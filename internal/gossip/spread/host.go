@@ -23,6 +23,8 @@ const (
 	onsetTime = 5 * gossip.TimeHostEvery
 	// Steadiness falls with the square of a stall beyond harmlessStall, down to leastSteadiness.
 	harmlessStall, leastSteadiness = 20 * time.Millisecond, 1.0 / 8
+	// A hub's share moves dozens of lanes onto few other lines, so it must not follow a delay that is barely a shortage.
+	harmlessHubStall = 50 * time.Millisecond
 )
 
 // stallsOn returns for how long a round trip on a link may meet hosts that do not run.
@@ -76,12 +78,15 @@ func childrenAreShort(v *gossip.View) bool {
 }
 
 // steadiness returns the part of an uplink that counts in sharing out the work, on a host with some delay.
-// Nobody can stand in for a source, or for a node that guests have dialed, so those go by uplinks alone.
+// Nobody can stand in for a source, so that goes by uplinks alone.
 func steadiness(v *gossip.View, hostDelay time.Duration) float64 {
-	stall := gossip.Stall(hostDelay)
-	if stall <= harmlessStall || v.Source || v.HasGuests {
+	stall, harmless := gossip.Stall(hostDelay), harmlessStall
+	if v.HasGuests {
+		harmless = harmlessHubStall
+	}
+	if stall <= harmless || v.Source {
 		return 1
 	}
-	ratio := float64(harmlessStall) / float64(stall)
+	ratio := float64(harmless) / float64(stall)
 	return max(ratio*ratio, leastSteadiness)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/gossip"
+	"tidewater.example/tidewater/internal/gossip/membership"
 )
 
 // stalling is the delay of a host that is stopped for most of each 100 ms.
@@ -86,6 +87,30 @@ func TestAHostThatStallsGivesUpItsShareOnlyToSteadierOnes(t *testing.T) {
 		r.setHosts(c.own, c.others)
 		share := r.run(typicalUplink, 5*time.Second)
 		if c.keeps && share != before || !c.keeps && share > 1 {
+			t.Errorf("%s: its share went from %.1f lanes to %.1f", name, before, share)
+		}
+	}
+}
+
+func TestAHubThatStallsGivesUpItsShareOnlyToAnotherHub(t *testing.T) {
+	for name, c := range map[string]struct {
+		own       time.Duration
+		otherHubs int
+		keeps     bool
+	}{
+		"beside others":     {2 * stalling, 3, false},
+		"alone":             {2 * stalling, 0, true},
+		"with short stalls": {stalling / 4, 3, true},
+	} {
+		r := newRelay(1e6)
+		r.view.HasGuests, r.view.Load = true, 100*100
+		for _, guest := range r.view.Peers[c.otherHubs:] {
+			guest.Reach = membership.Unreachable
+		}
+		before := r.run(typicalUplink, 3*time.Second)
+		r.setHosts(c.own, 0)
+		share := r.run(typicalUplink, 5*time.Second)
+		if c.keeps && share != before || !c.keeps && share > before/3 {
 			t.Errorf("%s: its share went from %.1f lanes to %.1f", name, before, share)
 		}
 	}

@@ -3,7 +3,8 @@ package spread
 // A hub is a receiver that feeds many, because they cannot be dialed. Nobody tells it so.
 //
 // Signal: the uplinks and loads of the neighbors in the zone that can be dialed, and the node's processors.
-// Action: a node with guests, which are neighbors that cannot be dialed, takes its part of what all around it feed.
+// Action: a node with guests, which are neighbors that cannot be dialed, takes its part of what all around it feed,
+// and less if its host stalls more than theirs.
 // Sources feed few while a hub has room, and cut blocks no faster than it can send them on.
 // A guest keeps few links, and those whom it dials keep them open.
 // Bound: what the node's uplink and processors can carry.
@@ -79,6 +80,20 @@ func shareOfGuests(v *gossip.View, own float64) float64 {
 		}
 	}
 	return spareShare * float64(load) / 100 * own / supply
+}
+
+// steadinessAmongHubs returns the node's steadiness over the mean of those in its zone that could take its guests, itself among them.
+// So the only hub keeps its share, however its host stalls.
+func steadinessAmongHubs(v *gossip.View, own float64) float64 {
+	ownSteadiness := steadiness(v, v.HostDelay)
+	supply, steady := own, own*ownSteadiness
+	for _, p := range v.Peers {
+		if !p.Far && !p.Source && p.Reach == membership.Reached {
+			capacity := float64(p.Status.Capacity)
+			supply, steady = supply+capacity, steady+capacity*steadiness(v, p.Status.HostDelay)
+		}
+	}
+	return ownSteadiness * supply / steady
 }
 
 // sourceShare returns that of a source, given what a relay's would be.

@@ -44,11 +44,14 @@ func (p *Policy) tuneShare(v *gossip.View, t *gossip.Tuning) {
 	// Steadiness counts slowly: when all hosts run short, a node knows it of its own first.
 	relative := relativeUplink(v, p.lately, whole)
 	unsteady := 1 - relativeUplink(v, p.lately, steadiness)/relative
+	if v.HasGuests {
+		unsteady = 1 - steadinessAmongHubs(v, p.lately)
+	}
 	p.unsteady = unsteady + (p.unsteady-unsteady)*fade
 	relative *= 1 - p.unsteady
 	share, most := spareShare*gossip.Lanes*relative, min(relayFill*capacity/laneRate, processorLanes(v, laneRate))
 	if !v.Source {
-		share = max(min(share, mostShare(v)), shareOfGuests(v, p.lately))
+		share = max(min(share, mostShare(v)), shareOfGuests(v, p.lately)*(1-p.unsteady))
 	} else {
 		share, most = min(sourceShare(v, share, p.lately), sourceFill*most), max(most-agreementCopies*gossip.Lanes, most/4)
 		// History gives way to agreement, so laggards may get far less than the line has to spare.
