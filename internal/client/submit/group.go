@@ -76,6 +76,12 @@ func (c *Client) SubmitGroup(ctx context.Context, group *v1.SubmitGroupRequest) 
 	return c.await(ctx, cmd, err)
 }
 
+// held is the client's copy of a group.
+type held struct {
+	v1.SubmitGroupRequest
+	bytes int
+}
+
 // newGroup returns an entry with a copy of a group, and why that is refused, if it is.
 func (c *Client) newGroup(group *v1.SubmitGroupRequest) (*command, error) {
 	if err := CheckGroup(group); err != nil {
@@ -86,7 +92,8 @@ func (c *Client) newGroup(group *v1.SubmitGroupRequest) (*command, error) {
 			return new(command), err
 		}
 	}
-	own := &v1.SubmitGroupRequest{Commands: make([]*v1.KeyedCommand, len(group.GetCommands())), Check: slices.Clone(group.GetCheck())}
+	own := new(held)
+	own.Commands, own.Check = make([]*v1.KeyedCommand, len(group.GetCommands())), slices.Clone(group.GetCheck())
 	for i, keyed := range group.GetCommands() {
 		own.Commands[i] = &v1.KeyedCommand{Key: keyed.GetKey(), Data: slices.Clone(keyed.GetData())}
 	}
@@ -94,7 +101,8 @@ func (c *Client) newGroup(group *v1.SubmitGroupRequest) (*command, error) {
 		at := PositionOf(since)
 		own.UnchangedSince = &v1.Position{FromIndex: at.Index, Epoch: at.Epoch, Proof: at.Proof}
 	}
-	return &command{group: own, groupBytes: GroupBytes(own)}, nil
+	own.bytes = GroupBytes(&own.SubmitGroupRequest)
+	return &command{group: own}, nil
 }
 
 // GroupBytes returns about how much memory a group takes. A full request of such bytes keeps to its limit on keys of check.

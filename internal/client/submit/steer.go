@@ -32,7 +32,7 @@ func (c *Client) steer(now time.Duration) {
 	work := route.Work{Waiting: !c.known}
 	if c.known && len(c.window.commands) > 0 {
 		oldest := c.window.commands[0]
-		work = route.Work{Waiting: true, Since: oldest.queuedAt, Bytes: len(oldest.data) + oldest.groupBytes}
+		work = route.Work{Waiting: true, Since: oldest.queuedAt, Bytes: oldest.bytes() - len(oldest.key)}
 	}
 	work.Answered, work.AnsweredBytes = c.window.answered, c.window.answeredBytes
 	plan := c.policy.Plan(now, work)

@@ -21,21 +21,30 @@ type command struct {
 	key  string
 	data []byte
 	// group is nil for a plain command.
-	group      *v1.SubmitGroupRequest
-	groupBytes int
-	done       func(Result)
-	queuedAt   time.Duration
+	group    *held
+	done     func(Result)
+	queuedAt time.Duration
 	// attempts counts the sendings that no core has refused. While it is zero
 	// the command is in no log, and cannot get into one.
-	attempts int
+	attempts int32
 	answered bool
 	result   Result
 }
 
-func (c *command) bytes() int { return len(c.key) + len(c.data) + c.groupBytes }
+func (c *command) bytes() int {
+	if c.group != nil {
+		return c.group.bytes
+	}
+	return len(c.key) + len(c.data)
+}
 
 // count returns how many numbers it takes.
-func (c *command) count() uint64 { return uint64(max(1, len(c.group.GetCommands()))) }
+func (c *command) count() uint64 {
+	if c.group != nil {
+		return uint64(len(c.group.Commands))
+	}
+	return 1
+}
 
 // keys returns those that it writes.
 func (c *command) keys() []string {
@@ -131,7 +140,7 @@ func (w *window) attempt(r *v1.PipelineRequest, takesGroups bool) (more bool) {
 			break
 		}
 		if c.group != nil {
-			r.Groups = append(r.Groups, c.group)
+			r.Groups = append(r.Groups, &c.group.SubmitGroupRequest)
 		} else {
 			r.Commands = append(r.Commands, c.data)
 		}

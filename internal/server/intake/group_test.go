@@ -162,7 +162,7 @@ func TestAClientKeepsNoMoreNumbersUnansweredThanARepeatIsAnsweredFor(t *testing.
 // earlierCore is a call to a core of v0.5.0, which knows no field of groups.
 type earlierCore struct {
 	submit.Stream
-	t *testing.T
+	t testing.TB
 }
 
 func (c earlierCore) Send(r *v1.PipelineRequest) error {
@@ -180,13 +180,21 @@ func (c earlierCore) Receive() (*v1.PipelineResponse, error) {
 	return r, err
 }
 
+// earlierAt opens calls, of which those to some addresses are as to a core of v0.5.0.
+func (c *cluster) earlierAt(addresses ...string) submit.Opener {
+	return func(ctx context.Context, address string) (submit.Stream, error) {
+		call, err := c.open(ctx, address)
+		if slices.Contains(addresses, address) {
+			call = earlierCore{call, c.t}
+		}
+		return call, err
+	}
+}
+
 func TestNoGroupGoesToACoreThatHasNotSaidItTakesThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, sequencer.DefaultLimits).finalize()
-		client := c.client(submit.Config{Open: func(ctx context.Context, address string) (submit.Stream, error) {
-			call, err := c.open(ctx, address)
-			return earlierCore{call, t}, err
-		}})
+		client := c.client(submit.Config{Open: c.earlierAt("0", "1", "2")})
 		before, refused, behind := c.send(client, "before"), c.sendGroup(client, group(from(1), "a", "b")), c.send(client, "behind")
 		c.serve()
 		expectError(t, (<-refused).Err, submit.ErrRefused, submit.ErrNotFinalized)
@@ -215,12 +223,15 @@ func TestGroupsAreRefusedAtOnceUntilFinalize(t *testing.T) {
 	})
 }
 
-func TestAGroupThatACoreHasTakenIsNotRefusedByOneThatIsBehind(t *testing.T) {
+func TestAGroupThatACoreHasTakenIsNeitherRefusedByAnEarlierOneNorSentThere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 2, sequencer.DefaultLimits)
-		c.setUnheard(1)
-		c.finalize().cores[0].SetState(intake.Away("starting"))
-		client := c.registered()
+		c := newCluster(t, 2, sequencer.DefaultLimits).finalize()
+		c.cores[0].SetState(intake.Away("starting"))
+		client, stop := c.client(submit.Config{Open: c.earlierAt("0")}), c.serve()
+		if err := client.Ready(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		stop()
 		result := c.sendGroup(client, group(from(1), "a"))
 		taken := c.takeAll()
 		c.cores[0].SetState(intake.Serving)
@@ -229,7 +240,8 @@ func TestAGroupThatACoreHasTakenIsNotRefusedByOneThatIsBehind(t *testing.T) {
 			t.Fatalf("a group that may be logged ended with %v", (<-result).Err)
 		}
 		c.order(taken...)
-		c.setUnheard(0)
+		c.cores[0].SetState(intake.Away("stopping"))
+		c.cores[1].SetState(intake.Serving)
 		c.serve()
 		expectCommit(t, <-result, 1, 1)
 	})
