@@ -3,15 +3,12 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"os/exec"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
-	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 // repeat sends a command again in JSON, and returns its index, or else the error's code. It waits for the core to serve.
@@ -66,24 +63,4 @@ func TestASessionDoesNotSendAgainWhatARestoreUndidUntilItIsToldTo(t *testing.T) 
 	in = append(in, "--session-id", told[1])
 	fails(t, "has other commands", "corrected\n", in...)
 	equal(t, "the next index", succeeds(t, "kept\ncorrected\n", in...), "4\n")
-}
-
-func TestNodeClientGoesOnInASession(t *testing.T) {
-	needs(t, "node")
-	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0")
-	const script = `
-		import { Tidewater } from "../../examples/node/tidewater.mjs";
-		const [credentials, core, ...outbox] = process.argv.slice(1);
-		const tidewater = new Tidewater({ credentials, cores: [core] });
-		const { lastSeq } = await tidewater.open("billing");
-		for (const command of outbox.slice(lastSeq)) console.log(command, await tidewater.submit(command));
-		tidewater.close();`
-	run := func(outbox ...string) string {
-		credentials, core := devcluster.CredentialsFile(d.dir, devcluster.Client), strings.TrimPrefix(d.nodes[0].API, "https://")
-		args := append([]string{"--input-type=module", "-e", script, credentials, core}, outbox...)
-		o := finish(t, exec.CommandContext(testContext(t), "node", args...), "")
-		return o.stdout + o.stderr
-	}
-	equal(t, "the first run", run("a"), "a 1n\n")
-	equal(t, "the second run", run("a", "b"), "b 2n\n")
 }

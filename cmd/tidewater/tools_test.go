@@ -3,7 +3,6 @@ package main
 import (
 	"io"
 	"net/http"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -25,18 +24,6 @@ func TestStatusShowsTheVersionThatTheProgramPrints(t *testing.T) {
 	if table := succeeds(t, "", "status", "--dir", dir); !strings.Contains(table, version.String()) {
 		t.Errorf("the table has no version:\n%s", table)
 	}
-}
-
-func TestJavaReadsTheCredentials(t *testing.T) {
-	processtest.Parallel(t, processtest.SmallCluster)
-	needs(t, "javac")
-	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1")
-	o := finish(t, exec.CommandContext(testContext(t), "java", "../../examples/java/Submit.java",
-		devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[0].API, "from Java"), "")
-	if o.status != 0 {
-		t.Fatalf("%+v", o)
-	}
-	equal(t, "the command", succeeds(t, "", "tail", "--dir", d.dir, "--count", "1"), "from Java\n")
 }
 
 func TestAPlainProbeLearnsOnlyYesOrNo(t *testing.T) {

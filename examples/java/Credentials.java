@@ -1,12 +1,4 @@
-// Usage: java Submit.java CREDENTIALS https://CORE:PORT COMMAND
-// Submits one command over the JSON API, with Java 17 or later and no dependencies.
-// CORE must be that core's own name or one of its --host names, since Java checks it.
 import java.io.ByteArrayInputStream;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyFactory;
@@ -21,7 +13,8 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-public class Submit {
+/** Java cannot read a credentials file as it is. */
+class Credentials {
   /** Returns the contents of the PEM blocks of one type. */
   static List<byte[]> blocks(String pem, String type) {
     return Pattern.compile("-----BEGIN " + type + "-----([^-]*)").matcher(pem).results()
@@ -29,7 +22,7 @@ public class Submit {
   }
 
   /** Reads a credentials file: the holder's certificate and key, and then the authority's certificate. */
-  static SSLContext readCredentials(Path file) throws Exception {
+  static SSLContext read(Path file) throws Exception {
     var pem = Files.readString(file);
     var certificates = blocks(pem, "CERTIFICATE");
     var x509 = CertificateFactory.getInstance("X.509");
@@ -56,18 +49,5 @@ public class Submit {
     var store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
     return store;
-  }
-
-  public static void main(String[] args) throws Exception {
-    if (args.length != 3) throw new IllegalArgumentException("usage: java Submit.java CREDENTIALS https://CORE:PORT COMMAND");
-    var client = HttpClient.newBuilder().sslContext(readCredentials(Path.of(args[0]))).build();
-    var data = Base64.getEncoder().encodeToString(args[2].getBytes(StandardCharsets.UTF_8));
-    var request = HttpRequest.newBuilder(URI.create(args[1] + "/tidewater.v1.SubmitService/Submit"))
-        .header("content-type", "application/json")
-        .POST(HttpRequest.BodyPublishers.ofString("{\"data\": \"" + data + "\"}"))
-        .build();
-    var response = client.send(request, HttpResponse.BodyHandlers.ofString());
-    System.out.println(response.body());
-    System.exit(response.statusCode() == 200 ? 0 : 1);
   }
 }
