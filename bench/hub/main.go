@@ -28,6 +28,8 @@ type rig struct {
 	Readers int           `help:"How many depots have an application, since one process can decompress only so much. All take and check each piece." default:"12"`
 	Trace   bool          `help:"Print a line for each second."`
 	CoreOn  string        `help:"The core's processors." default:"2-5"`
+
+	Subscribers int `help:"How many applications read the whole stream from the hub, by gRPC."`
 }
 
 func main() {
@@ -62,6 +64,16 @@ func (r *rig) run() error {
 	if err := depots.prime(ctx, client); err != nil {
 		return err
 	}
+	subscribers, err := r.startSubscribers(ctx, nodes, fail)
+	if err != nil {
+		return err
+	}
+	waits := func() string {
+		if r.Subscribers == 0 {
+			return depots.takeWorst().String()
+		}
+		return depots.takeWorst().String() + ", " + subscribers.takeWaits()
+	}
 	go func() { fail(r.submit(ctx, client, depots.noteCommit)) }()
 	if r.Trace {
 		go narrate(nodes, depots)
@@ -72,10 +84,10 @@ func (r *rig) run() error {
 		before := nodes.hubTime()
 		time.Sleep(r.Phase)
 		used := (nodes.hubTime() - before).Seconds() / r.Phase.Seconds()
-		fmt.Printf("%s: %s; the hub takes %.2f processors, has had %d MB, and rates its uplink at %.0f MB/s\n",
-			what, depots.takeWorst(), used, nodes.hubPeakBytes()/1e6, uplinkOf(nodes.hubStatus())/1e6)
+		fmt.Printf("%s: %s; the hub takes %.3f processors, has had %d MB, and rates its uplink at %.0f MB/s\n",
+			what, waits(), used, nodes.hubPeakBytes()/1e6, uplinkOf(nodes.hubStatus())/1e6)
 	}
-	fmt.Printf("warm-up: %s\n", depots.takeWorst())
+	fmt.Printf("warm-up: %s\n", waits())
 	measure("calm")
 	nodes.core.Signal(syscall.SIGSTOP)
 	time.Sleep(r.Pause)
