@@ -81,11 +81,15 @@ func (r *rig) run() error {
 	time.Sleep(r.Ramp + r.Phase)
 
 	measure := func(what string) {
-		before := nodes.hubTime()
+		sent := func() float64 {
+			return float64(nodes.hubStatus().GetCounters().GetPayloadBytesOut()) + float64(subscribers.bytes.Load())
+		}
+		sentBefore, before, began := sent(), nodes.hubTime(), time.Now()
 		time.Sleep(r.Phase)
-		used := (nodes.hubTime() - before).Seconds() / r.Phase.Seconds()
-		fmt.Printf("%s: %s; the hub takes %.3f processors, has had %d MB, and rates its uplink at %.0f MB/s\n",
-			what, waits(), used, nodes.hubPeakBytes()/1e6, uplinkOf(nodes.hubStatus())/1e6)
+		seconds, used := time.Since(began).Seconds(), (nodes.hubTime() - before).Seconds()
+		gigabytes := (sent() - sentBefore) / 1e9
+		fmt.Printf("%s: %s; the hub takes %.2f processors, which is %.2f CPU-s/GB sent, has had %d MB, and rates its uplink at %.0f MB/s\n",
+			what, waits(), used/seconds, used/gigabytes, nodes.hubPeakBytes()/1e6, uplinkOf(nodes.hubStatus())/1e6)
 	}
 	fmt.Printf("warm-up: %s\n", waits())
 	measure("calm")

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,6 +31,8 @@ const (
 
 // subscribers read the whole stream from the hub by gRPC, each on a connection of its own.
 type subscribers struct {
+	bytes atomic.Int64
+
 	mu    sync.Mutex // guards waits
 	waits []time.Duration
 }
@@ -71,6 +74,7 @@ func (s *subscribers) read(ctx context.Context, client *http.Client, api string)
 		if _, err := io.ReadFull(response.Body, message); err != nil {
 			return err
 		}
+		s.bytes.Add(int64(size))
 		if count%decodeEvery == 0 {
 			if err := s.note(message, time.Now()); err != nil {
 				return err
