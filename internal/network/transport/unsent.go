@@ -49,6 +49,8 @@ func (b *Backlog) Wrote(bytes int) {
 	b.bytes, b.since = 0, time.Now()
 }
 
+func (b *Backlog) isFast() bool { return b != nil && b.holds == UsualUnsentBytes }
+
 func (b *Backlog) hold(bytes int) {
 	if b.socket != nil && b.holds != bytes {
 		b.socket.HoldUnsent(bytes)

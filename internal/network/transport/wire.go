@@ -43,6 +43,8 @@ type wire struct {
 	closed func()
 	// carried counts both directions, since the keys were last renewed.
 	carried atomic.Uint64
+	// gatherer is nil but on a session of HTTP that has had a large write. Such a wire is never corked.
+	gatherer atomic.Pointer[gatherer]
 
 	// Only the reading goroutine uses these.
 	coming int               // bytes of the current frame that TLS has yet to deliver
@@ -145,6 +147,9 @@ func (w *wire) read(p []byte, expected int) (n int, err error) {
 }
 
 func (w *wire) Write(p []byte) (int, error) {
+	if g := w.gatherer.Load(); g != nil {
+		return g.Write(p)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.out == nil {
@@ -209,9 +214,14 @@ func (w *wire) uncork() error {
 }
 
 // flush writes the gathered records, and then more.
-func (w *wire) flush(more []byte) (err error) {
+func (w *wire) flush(more []byte) error {
 	records := w.out[:w.pending]
 	w.pending = 0
+	return w.writeAny(records, more)
+}
+
+// writeAny is write for two parts that may be empty.
+func (w *wire) writeAny(records, more []byte) (err error) {
 	if len(more) > 0 {
 		_, err = w.write(records, more)
 	} else if len(records) > 0 {

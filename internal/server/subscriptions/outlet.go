@@ -24,7 +24,7 @@ import (
 const (
 	// partBytes is the most that is passed on at once, and so the largest frame of HTTP/2.
 	// The answer to a reader's ping waits behind one.
-	partBytes = 32 << 10
+	partBytes = transport.GatherBytes
 	// maxWaitingBytes bounds the parts in all outlets, but for the last of each and those of the responses being made.
 	maxWaitingBytes = 8 << 20
 	// maxMakers bounds the large responses that are made at once.
@@ -55,10 +55,17 @@ type outlets struct {
 	draining []*outlet
 }
 
+// gatherer is a transport.Session.
+type gatherer interface {
+	Gather(*transport.Backlog)
+	EndGathering()
+}
+
 // outlet is the ResponseWriter of one call.
 type outlet struct {
 	http.ResponseWriter
 	all     *outlets
+	session gatherer
 	backlog *transport.Backlog // nil but for a Subscribe over HTTP/2
 	// pending is how many bytes have been written since the last drain.
 	pending int
@@ -77,8 +84,9 @@ func outletOf(ctx context.Context) *outlet { return ctx.Value(outletKey{}).(*out
 func withOutlets(handler http.Handler) http.Handler {
 	all := &outlets{makers: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxMakers))}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		o := &outlet{ResponseWriter: w, all: all}
-		switch session := rpc.Session(r.Context()); {
+		session := rpc.Session(r.Context())
+		o := &outlet{ResponseWriter: w, all: all, session: session}
+		switch {
 		case r.URL.Path != tidewaterv1connect.SubscribeServiceSubscribeProcedure:
 		case r.ProtoMajor > 1:
 			o.backlog = session.NewBacklog()
@@ -209,13 +217,16 @@ func (o *outlet) drain() (err error) {
 		if next, err = o.nextPart(); next == nil {
 			break
 		}
+		if len(next.bytes) > partBytes/4 {
+			o.session.Gather(o.backlog)
+		}
 		_, err = o.ResponseWriter.Write(next.bytes)
 		if err == nil { // After a reset, HTTP/2 may still be reading it.
 			o.backlog.Wrote(len(next.bytes))
 			next.free()
 		}
 	}
-	if err != nil {
+	if o.session.EndGathering(); err != nil {
 		o.abort()
 	}
 	return err

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+
+	"tidewater.example/tidewater/internal/network/transport"
 )
 
 // stalledReader takes nothing until it is let go.
@@ -22,6 +24,11 @@ func (r *stalledReader) Write(data []byte) (int, error) {
 	return r.ResponseRecorder.Write(data)
 }
 
+type noSession struct{}
+
+func (noSession) Gather(*transport.Backlog) {}
+func (noSession) EndGathering()             {}
+
 func TestStalledReadersKeepLittleInMemoryAndGetEveryByteInSmallParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		noise := make([]byte, 1<<20)
@@ -31,7 +38,7 @@ func TestStalledReadersKeepLittleInMemoryAndGetEveryByteInSmallParts(t *testing.
 		for i := range 50 {
 			reader, want := &stalledReader{ResponseRecorder: httptest.NewRecorder(), letGo: letGo}, noise[i*1001:]
 			calls.Go(func() {
-				o := &outlet{ResponseWriter: reader, all: all}
+				o := &outlet{ResponseWriter: reader, all: all, session: noSession{}}
 				o.add(want[:5])
 				o.add(want[5:])
 				if err := o.flush(); err != nil || !bytes.Equal(reader.Body.Bytes(), want) || reader.largest > partBytes {

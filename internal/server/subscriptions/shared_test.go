@@ -13,7 +13,7 @@ import (
 // written returns what a function puts into an outlet.
 func written(t *testing.T, write func(*outlet)) []byte {
 	reader := httptest.NewRecorder()
-	o := &outlet{ResponseWriter: reader, all: new(outlets)}
+	o := &outlet{ResponseWriter: reader, all: new(outlets), session: noSession{}}
 	write(o)
 	if err := o.drain(); err != nil {
 		t.Fatal(err)
