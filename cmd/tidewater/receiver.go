@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/threads"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/server/receiver"
@@ -70,6 +71,7 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	probes.follow(server.Status)
+	go threads.Fit(ctx)
 	if leases != nil {
 		leases.Run(ctx, server)
 	}

@@ -74,6 +74,8 @@ type Relay struct {
 	spool   *spool.Spool // nil on a core, and without a disk
 	// sockets is how many connections with other nodes the process may have open.
 	sockets int
+	// processors is how many the process may use. It may run fewer threads later, while it needs no more.
+	processors int
 	// progress is told how far the stream reaches.
 	progress *progress.Board
 	// transitBytes is what maxTransitBytes bounds.
@@ -147,16 +149,17 @@ func Start(ctx context.Context, config Config) (*Relay, error) {
 		return nil, err
 	}
 	r := &Relay{
-		sockets:  limits.Nodes,
-		arena:    buffers,
-		progress: progress.NewBoard(),
-		config:   config,
-		started:  time.Now(),
-		links:    map[gossip.Conn]*link{},
-		cursors:  map[gossip.Reader]*cursor{},
-		stalls:   map[uint64]*stall{},
-		joins:    joins{byFirst: map[*held]joined{}},
-		unsifted: make(chan siftJob, maxUnsifted),
+		sockets:    limits.Nodes,
+		processors: runtime.GOMAXPROCS(0),
+		arena:      buffers,
+		progress:   progress.NewBoard(),
+		config:     config,
+		started:    time.Now(),
+		links:      map[gossip.Conn]*link{},
+		cursors:    map[gossip.Reader]*cursor{},
+		stalls:     map[uint64]*stall{},
+		joins:      joins{byFirst: map[*held]joined{}},
+		unsifted:   make(chan siftJob, maxUnsifted),
 	}
 	r.life, r.end = context.WithCancel(context.WithoutCancel(ctx))
 	if config.History != nil {
@@ -208,7 +211,7 @@ func (r *Relay) newMachine(now time.Duration) {
 		Spool:   r.machineSpool(),
 
 		FormerCapacity: r.config.FormerUplink,
-		Processors:     runtime.GOMAXPROCS(0),
+		Processors:     r.processors,
 		Sockets:        r.sockets,
 	})
 }
