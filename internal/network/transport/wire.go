@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -165,11 +166,24 @@ func (w *wire) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-// writeBetween writes bytes after the last record, without copying them. The wire must be corked.
-func (w *wire) writeBetween(p []byte) error {
+// pager is a connection that can send the start of a file without a copy, after a short head.
+type pager interface {
+	WritePages(head []byte, pages *os.File, bytes int) (int, error)
+}
+
+// writeParcel writes a full one after the last record. The wire must be corked.
+func (w *wire) writeParcel(p *Parcel) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.flush(p)
+	if socket, ok := w.Conn.(pager); ok && w.carried.Load() < wornOutBytes {
+		if pages := p.shared(); pages != nil {
+			n, err := socket.WritePages(w.out[:w.pending], pages, len(p.encrypted()))
+			w.pending = 0
+			w.wrote(n)
+			return err
+		}
+	}
+	return w.flush(p.encrypted())
 }
 
 // WriteBoth writes a short head and a body, in one system call if the connection can.
@@ -192,9 +206,13 @@ func (w *wire) write(head, body []byte) (int, error) {
 		return 0, errWornOut
 	}
 	n, err := WriteBoth(w.Conn, head, body)
-	w.meter.Out.Add(uint64(n))
-	w.carried.Add(uint64(n))
+	w.wrote(n)
 	return n, err
+}
+
+func (w *wire) wrote(bytes int) {
+	w.meter.Out.Add(uint64(bytes))
+	w.carried.Add(uint64(bytes))
 }
 
 // cork gathers writes until uncork.
