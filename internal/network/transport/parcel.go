@@ -18,7 +18,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 )
@@ -32,8 +31,6 @@ const (
 	maxParcelBytes = burstBytes - parcelOverheadBytes
 	// maxKeptParcels bounds the memory of those that wait in queues. Past it, each writer encrypts for itself.
 	maxKeptParcels = 48
-	// From so many users and bytes on, sockets share one copy in the kernel. That takes as long to make as a dozen of their own.
-	minSharers, minSharedBytes = 40, 32 << 10
 )
 
 // keptParcels counts the process's parcels that have users and can get more.
@@ -49,8 +46,6 @@ type Parcel struct {
 	plain  []byte
 	key    [parcelKeyBytes]byte
 	burst  *[burstBytes]byte // nil while empty
-	// pages has the same bytes as burst, once many users have waited for them.
-	pages *os.File
 }
 
 // use adds a user who wants to send bulk. It returns another Parcel if p cannot serve.
@@ -85,10 +80,7 @@ func (p *Parcel) Release() {
 	}
 	if p.users == 0 && p.burst != nil {
 		returnBurst(p.burst)
-		if p.pages != nil {
-			_ = p.pages.Close() // nothing in it is wanted any more
-		}
-		p.burst, p.pages = nil, nil
+		p.burst = nil
 	}
 }
 
@@ -131,18 +123,8 @@ func (p *compressor) addParcel(below *wire, head []byte, parcel *Parcel) {
 	p.add(parcel.key[:], p.header[:], head)
 	p.flush()
 	if p.err == nil {
-		p.err = below.writeParcel(parcel)
+		p.err = below.writeBetween(parcel.encrypted())
 	}
-}
-
-// shared returns the file that has a full Parcel's bytes, or nil if it is cheaper to copy them. The caller is a user.
-func (p *Parcel) shared() *os.File {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.pages == nil && p.users >= minSharers && len(p.plain) >= minSharedBytes {
-		p.pages = newPages(p.encrypted())
-	}
-	return p.pages
 }
 
 // readParcel reads all of a frame that follows its header.

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -166,24 +165,11 @@ func (w *wire) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-// pager is a connection that can send the start of a file without a copy, after a short head.
-type pager interface {
-	WritePages(head []byte, pages *os.File, bytes int) (int, error)
-}
-
-// writeParcel writes a full one after the last record. The wire must be corked.
-func (w *wire) writeParcel(p *Parcel) error {
+// writeBetween writes bytes after the last record, without copying them. The wire must be corked.
+func (w *wire) writeBetween(p []byte) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if socket, ok := w.Conn.(pager); ok && w.carried.Load() < wornOutBytes {
-		if pages := p.shared(); pages != nil {
-			n, err := socket.WritePages(w.out[:w.pending], pages, len(p.encrypted()))
-			w.pending = 0
-			w.wrote(n)
-			return err
-		}
-	}
-	return w.flush(p.encrypted())
+	return w.flush(p)
 }
 
 // WriteBoth writes a short head and a body, in one system call if the connection can.
@@ -206,13 +192,9 @@ func (w *wire) write(head, body []byte) (int, error) {
 		return 0, errWornOut
 	}
 	n, err := WriteBoth(w.Conn, head, body)
-	w.wrote(n)
+	w.meter.Out.Add(uint64(n))
+	w.carried.Add(uint64(n))
 	return n, err
-}
-
-func (w *wire) wrote(bytes int) {
-	w.meter.Out.Add(uint64(bytes))
-	w.carried.Add(uint64(bytes))
 }
 
 // cork gathers writes until uncork.
