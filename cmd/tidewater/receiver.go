@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater"
-	"tidewater.example/tidewater/internal/base/hugepages"
 	"tidewater.example/tidewater/internal/base/threads"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node"
@@ -79,7 +78,6 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 	}
 	probes.follow(server.Status)
 	go threads.Fit(ctx)
-	go hugepages.Keep(ctx)
 	var viewing sync.WaitGroup
 	if view != nil {
 		viewing.Go(func() { view.Run(ctx, server) })

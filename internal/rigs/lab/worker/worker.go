@@ -18,7 +18,6 @@ import (
 	"time"
 
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
-	"tidewater.example/tidewater/internal/base/hugepages"
 	"tidewater.example/tidewater/internal/node/trace"
 	"tidewater.example/tidewater/internal/rigs/forced"
 	"tidewater.example/tidewater/internal/rigs/lab/check"
@@ -139,9 +138,6 @@ func Main(ctx context.Context, in io.Reader, out, messages io.Writer) error {
 	s, err := start(ctx, env)
 	if err != nil {
 		return err
-	}
-	if env.Member.Kind == scenario.Receiver { // as the program's own receivers do
-		go hugepages.Keep(ctx)
 	}
 
 	ended := make(chan error, 2)
