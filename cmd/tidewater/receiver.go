@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/base/threads"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/server/receiver"
@@ -38,8 +39,8 @@ func (f nodeFlags) config(dataDir string) (node.Config, error) {
 
 type receiverCommand struct {
 	nodeFlags
-	DataDir  string `help:"A folder in which to keep revocations across restarts, and recent history for other receivers. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
-	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder that history may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
+	DataDir  string `help:"A folder in which to keep revocations, and the stream for applications and receivers that return. A receiver needs none." type:"path" placeholder:"DIR" env:"TIDEWATER_DATA_DIR"`
+	SpoolMiB uint32 `name:"spool-mib" help:"How much of the data folder the stream may take. With 0, none is kept." default:"1024" placeholder:"MIB" env:"TIDEWATER_SPOOL_MIB"`
 	leaseFlags
 	gatewayFlags
 	latestFlags
@@ -78,6 +79,7 @@ func (c *receiverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	probes.follow(server.Status)
+	go threads.Fit(ctx)
 	var viewing sync.WaitGroup
 	if view != nil {
 		viewing.Go(func() { view.Run(ctx, server) })
