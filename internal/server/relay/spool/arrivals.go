@@ -6,6 +6,7 @@ package spool
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -157,7 +158,7 @@ func (s *Spool) choose(slowest uint64, unknown bool, patience time.Duration) {
 			a.remove(b)
 			s.queue(b)
 		case b.nextIndex >= s.floor: // A worker may yet want it, or its proof names it.
-		case now.Sub(b.cameAt) >= lingerFor || crowded && a.bytes > roomyBytes:
+		case s.floor == math.MaxUint64 || now.Sub(b.cameAt) >= lingerFor || crowded && a.bytes > roomyBytes:
 			a.remove(b)
 			b.release()
 		}
