@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -99,8 +100,9 @@ func (r *rig) load(ctx context.Context) error {
 		return err
 	}
 	stat, err := r.receiver.Stat()
-	fmt.Printf("a current Get under load: %s; the receiver's processor time %.0f s\n", spread(waits), stat.CPUTime())
-	return err
+	io, unknown := r.receiver.IO()
+	fmt.Printf("a current Get under load: %s; the receiver took %.0f s of a processor, and wrote %.1f GB\n", spread(waits), stat.CPUTime(), float64(io.WriteBytes)/1e9)
+	return cmp.Or(err, unknown)
 }
 
 func (r *rig) write(ctx context.Context) error {

@@ -17,7 +17,7 @@ const (
 	// The cache's bytes include those of the memory tables.
 	memoryTableBytes = 8 << 20
 	memoryTables     = 3
-	cacheBytes       = 40 << 20
+	cacheBytes       = 32 << 20
 )
 
 var errDamaged = errors.New("the view's files are damaged")
@@ -28,8 +28,8 @@ func openDatabase(disk *patientDisk, dir string, logger *slog.Logger, fail func(
 	options := &pebble.Options{
 		FS: disk, ErrorIfNotExists: err == nil, FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize: memoryTableBytes, MemTableStopWritesThreshold: memoryTables, CacheSize: cacheBytes,
-		// A deep first level absorbs a burst, and a wide second one saves a level of rewriting.
-		L0StopWritesThreshold: 40, LBaseMaxBytes: 256 << 20, CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		// A deep first level and a wide second one save rewriting. Each flush is one file, and so one sync.
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20, FlushSplitBytes: 8 * memoryTableBytes,
 		// The receiver shares out the other open files among its connections.
 		MaxOpenFiles: 128,
 		Merger:       &pebble.Merger{Name: "tidewater.sum", Merge: newSum},
@@ -39,7 +39,7 @@ func openDatabase(disk *patientDisk, dir string, logger *slog.Logger, fail func(
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(fmt.Errorf("%w: %w", errDamaged, info.Details)) },
 		},
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].FilterPolicy, options.Levels[0].BlockSize, options.TargetFileSizes[0] = bloom.FilterPolicy(10), 16<<10, 2*memoryTableBytes
 	db, err := pebble.Open(dir, options)
 	if _, fromSystem := errors.AsType[syscall.Errno](err); err != nil && !fromSystem { // Pebble marks only some as corruption.
 		return nil, fmt.Errorf("%w: %w", errDamaged, err)

@@ -31,6 +31,9 @@ import (
 // Name is that of the view's subscription, and the usual one of its line of snapshots.
 const Name = "latest"
 
+// workerID lets the worker change its keys. Without one, the roster would take it for several, and keep the whole log for it.
+const workerID = "view"
+
 // syncEvery bounds the time of the stream that a crash can take from the view, which then reads it again.
 const syncEvery = time.Second
 
@@ -199,7 +202,7 @@ func (s *Server) follow(life context.Context, db *pebble.DB, receiver *tidewater
 	v := &view{id: rand.Uint64(), life: life, fail: fail}
 	var err error
 	if v.store, err = newStore(db, s.prefixes); err == nil {
-		source := receiver.Named(Name).Keys(s.prefixes...)
+		source := receiver.Named(Name).Worker(workerID).Keys(s.prefixes...)
 		v.replica, err = replica.StartStore(life, v.store, replica.Config{Source: source, Application: s.config.Application, Logger: s.config.Logger})
 	}
 	if err != nil {
