@@ -29,7 +29,8 @@ const (
 )
 
 // Mount serves LeaseService on a node, which is then ready only while the Server answers.
-func (s *Server) Mount(n *node.Node, _ transport.Network) {
+func (s *Server) Mount(n *node.Node, toCores transport.Network) {
+	s.config.Network = toCores
 	n.Describe(func(status *v1.NodeStatus) { s.describe(n, status) })
 	path, handler := tidewaterv1connect.NewLeaseServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), rpc.StrictJSON())
 	// Each has its own limit, so that callers who wait cannot keep a holder from renewing.
@@ -37,7 +38,7 @@ func (s *Server) Mount(n *node.Node, _ transport.Network) {
 	n.Mount(path, handler, submitters)
 	n.Mount(tidewaterv1connect.LeaseServiceAcquireProcedure, handler, submitters)
 	// A lease's name, holder and token come from commands, which a monitor may not read.
-	readers := rpc.Access{Roles: []identity.Role{identity.Client, identity.Operator, identity.Receiver, identity.Core}, MaxCalls: maxCalls}
+	readers := rpc.Access{Roles: identity.ReadingRoles(), MaxCalls: maxCalls}
 	n.Mount(tidewaterv1connect.LeaseServiceWatchProcedure, handler, readers)
 }
 
