@@ -85,8 +85,7 @@ func TestTransfersKeepTheirSumWhileViewsAreKilled(t *testing.T) {
 func TestAViewFollowsARestore(t *testing.T) {
 	long.Test(t)
 	processtest.Parallel(t, processtest.SmallCluster)
-	flags := []string{"--cores", "1", "--receivers", "1", "--latest", "k"}
-	d := startDev(t, t.TempDir(), flags...)
+	d := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1", "--latest", "k")
 	core := d.nodes[0]
 	backUp := func() (backup string) {
 		backup = t.TempDir()
@@ -94,11 +93,14 @@ func TestAViewFollowsARestore(t *testing.T) {
 		return backup
 	}
 	restore := func(backup string) {
-		d.stop(t)
+		kill(core.PID)
 		equal(t, "the error of removing", os.RemoveAll(core.DataDir), nil)
 		succeeds(t, "", "restore", "--from", backup, "--data-dir", core.DataDir, "--authority", d.dir,
 			"--credentials", devcluster.CredentialsFile(d.dir, core.Name))
-		d = startDev(t, d.dir, flags...)
+		again := must(devcluster.Launch(d.dir, core))(t)
+		t.Cleanup(again.Stop)
+		core.PID = again.PID()
+		succeeds(t, "", "found", "--dir", d.dir)
 	}
 	list := func() string { return succeeds(t, "", "list", "--dir", d.dir, "--timeout", "1m", "k") }
 	position := func() string {
@@ -132,6 +134,8 @@ func TestAViewOfOtherPrefixesIsTheSameWorker(t *testing.T) {
 		index := strings.TrimSpace(succeeds(t, "", "submit", "--dir", dir, "--key", prefix, "x"))
 		succeeds(t, "", "await", "--dir", dir, "--name", "latest", "--index", index, "--timeout", "30s")
 		equal(t, "a local read", succeeds(t, "", "get", "--dir", dir, "--local", prefix), "x\n")
-		d.stop(t)
+		if prefix == "a" {
+			d.stop(t)
+		}
 	}
 }

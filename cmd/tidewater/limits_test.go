@@ -63,7 +63,7 @@ func contains(t *testing.T, what, got, want string) {
 func TestRequestsAtAndOverTheLimits(t *testing.T) {
 	processtest.Parallel(t, processtest.SmallCluster)
 	dir := t.TempDir()
-	dev := startDev(t, dir, "--cores", "1", "--receivers", "1", "--serve-leases")
+	dev := startDev(t, dir, "--cores", "1", "--receivers", "1", "--serve-leases", "--latest", "k")
 	c := caller{must(identity.Load(devcluster.CredentialsFile(dir, devcluster.Operator)))(t), dev.nodes[0]}
 	t.Run("every call refuses an unknown field", func(t *testing.T) { c.misspell(t, caller{c.credentials, dev.nodes[1]}) })
 	t.Run("an oversized command is an invalid argument", c.oversize)
@@ -71,14 +71,14 @@ func TestRequestsAtAndOverTheLimits(t *testing.T) {
 	t.Run("a stream too many is refused", c.openManyStreams)
 }
 
-func (c caller) misspell(t *testing.T, leases caller) {
+func (c caller) misspell(t *testing.T, receiver caller) {
 	const body = `{"misspelled": 1}`
 	client, calls := c.connection(t), 0
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidewater.v1", func(file protoreflect.FileDescriptor) bool {
 		for i := range file.Services().Len() {
 			service, client, api := file.Services().Get(i), client, c.API
-			if service.FullName() == tidewaterv1connect.LeaseServiceName {
-				client, api = leases.connection(t), leases.API
+			if name := service.FullName(); name == tidewaterv1connect.LeaseServiceName || name == tidewaterv1connect.LatestServiceName {
+				client, api = receiver.connection(t), receiver.API
 			}
 			for j := range service.Methods().Len() {
 				method, contentType, request := service.Methods().Get(j), "application/json", body

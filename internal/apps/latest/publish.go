@@ -35,7 +35,7 @@ func (s *Server) keepPublishing(v *view, receiver *tidewater.Receiver) {
 	for patience := soon; ; {
 		var err error
 		seen, err = s.publishIfDue(v, receiver, seen)
-		if v.life.Err() != nil {
+		if v.life.Err() != nil || v.replica.Err() != nil {
 			return
 		}
 		s.mu.Lock()
