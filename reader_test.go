@@ -18,7 +18,7 @@ func TestAReadersCredentialsOnlyRead(t *testing.T) {
 		file := c.File(identity.Reader, "analytics")
 		subscriber, err := tidewater.NewSubscriber(tidewater.SubscriberConfig{Credentials: file, Addresses: c.Addresses}, coretest.SubscriberOn(c.Network))
 		noError(t, err)
-		defer subscriber.Close()
+		defer func() { noError(t, subscriber.Close()) }()
 		for command, err := range subscriber.Subscribe(t.Context(), tidewater.Position{}) {
 			if err != nil || string(command.Data) != "close depot 7" {
 				t.Errorf("it reads %q, %v", command.Data, err)

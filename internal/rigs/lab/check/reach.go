@@ -50,7 +50,9 @@ func (c *checker) sumReach() error {
 	var half, nineTenths, all histogram
 	lasts := map[int]float64{}
 	for _, of := range arrivals {
-		slices.SortFunc(of, func(a, b arrival) int { return cmp.Or(cmp.Compare(a.wait, b.wait), cmp.Compare(a.receiver, b.receiver)) })
+		slices.SortFunc(of, func(a, b arrival) int {
+			return cmp.Or(cmp.Compare(a.wait, b.wait), cmp.Compare(a.receiver, b.receiver))
+		})
 		last := of[len(of)-1]
 		half.add(of[(len(of)-1)/2].wait, 1)
 		nineTenths.add(of[(9*len(of)-1)/10].wait, 1)
