@@ -107,7 +107,8 @@ func TestBadStartsNameTheCause(t *testing.T) {
 	for _, credentials := range []string{devcluster.CredentialsFile(other.dir, "client"), devcluster.CredentialsFile(d.dir, "receiver-1")} {
 		fails(t, "no core accepts this client", "", "submit", "--dir", d.dir, "--credentials", credentials, "x")
 	}
-	fails(t, "receiver receiver-1", "", "submit", "--dir", d.dir, "--cores", d.nodes[1].Address(), "x")
+	operator := devcluster.CredentialsFile(d.dir, devcluster.Operator) // A client would be carried to a core.
+	fails(t, "receiver receiver-1", "", "submit", "--credentials", operator, "--cores", d.nodes[1].Address(), "x")
 	equal(t, "the first index after all that", succeeds(t, "", "submit", "--dir", d.dir, "x"), "1\n")
 }
 

@@ -25,6 +25,8 @@ func needs(t *testing.T, tools ...string) {
 
 func TestAPIDocs(t *testing.T) { runConsoleBlocks(t, "api.md") }
 
+func TestGatewayDocs(t *testing.T) { runConsoleBlocks(t, "gateway.md") }
+
 func TestSnapshotDocs(t *testing.T) { runConsoleBlocks(t, "snapshots.md") }
 
 // runConsoleBlocks runs those of a page as one session of a shell.

@@ -10,7 +10,7 @@ import (
 
 // leaseFlags have a receiver serve leases.
 type leaseFlags struct {
-	Leases             string        `help:"Serve leases over gRPC and JSON, and submit their requests with this client's credentials file. --cores must then name cores." type:"path" placeholder:"FILE" env:"TIDEWATER_LEASES"`
+	Leases             string        `help:"Serve leases over gRPC and JSON, and submit their requests with this client's credentials file." type:"path" placeholder:"FILE" env:"TIDEWATER_LEASES"`
 	LeasesPublishEvery time.Duration `help:"How often to publish the table of leases, if those credentials may publish. A trim goes no further than the last time." default:"10m" placeholder:"DURATION" env:"TIDEWATER_LEASES_PUBLISH_EVERY"`
 }
 

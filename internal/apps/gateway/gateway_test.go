@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net"
 	"slices"
@@ -13,14 +12,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/rigs/virtual"
-	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -269,6 +266,20 @@ func TestACommandThatMayBeCommittedIsNotRefusedByALaterAttempt(t *testing.T) {
 	})
 }
 
+func TestAReceiverGoesOnOnceTheCoresHaveForgottenIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := start(t)
+		a := c.app(c.file("app"), c.depot("depot", c.file("west"), c.line()).Addr())
+		id := a.register()
+		a.submit(&v1.SubmitRequest{Data: []byte("old")})
+		c.begin()
+		wantCode(t, a.try(&v1.SubmitRequest{Client: id, Seq: 1}), connect.CodeNotFound)
+		wantCode(t, a.try(&v1.SubmitRequest{Data: []byte("finds out")}), connect.CodeUnavailable)
+		a.submit(&v1.SubmitRequest{Data: []byte("new")})
+		c.wantDelivered("west: new")
+	})
+}
+
 func TestAnIdleReceiverKeepsNoLinksForSubmits(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := start(t)
@@ -311,36 +322,16 @@ func TestAwaitLeavesACoreThatHangsDuringTheWait(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := start(t)
 		d := c.depot("depot", c.file("west"), c.line())
-		subscriber, err := tidewater.NewSubscriber(
-			tidewater.SubscriberConfig{Credentials: c.file("app"), Addresses: []string{d.Addr()}}, coretest.SubscriberOn(virtual.Network(t)))
-		check(t, err)
-		defer func() { check(t, subscriber.Close()) }()
-		go func() {
-			for _, err := range subscriber.Named("dispatch").Subscribe(t.Context(), tidewater.From(1)) {
-				if err != nil {
-					return
-				}
-			}
-		}()
-		a := c.app(c.file("app"), d.Addr())
 		service := tidewaterv1connect.NewAwaitServiceClient(c.http(c.file("app")), "https://"+d.Addr())
 		for i, l := range c.lines {
-			time.Sleep(10 * time.Second)
-			var wait sync.WaitGroup
-			wait.Go(func() {
-				time.Sleep(time.Second)
-				l.hang()
-				if err := a.try(&v1.SubmitRequest{}); err != nil {
-					t.Error(err)
-				}
-			})
-			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second) // The depot may report to the hung core.
-			answer, err := service.Await(ctx, connect.NewRequest(&v1.AwaitRequest{Index: uint64(i + 1), Name: "dispatch", TimeoutMs: 60_000}))
-			cancel()
-			if wait.Wait(); err != nil || !answer.Msg.GetApplied() {
-				t.Errorf("with core %d hung, await gave %v", i+1, err)
+			time.AfterFunc(time.Second, l.hang)
+			began := time.Now()
+			answer, err := call(t, service.Await, &v1.AwaitRequest{Index: 1, Name: "dispatch", TimeoutMs: 3000})
+			if took := time.Since(began); len(answer.GetStragglers()) != 1 || took > 3*time.Second+hungCoreCosts {
+				t.Errorf("with core %d hung, await gave %v, %v after %v", i+1, answer, err, took)
 			}
 			l.resume()
+			time.Sleep(5 * time.Second)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/apps/gateway"
 	"tidewater.example/tidewater/internal/base/vfs"
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
@@ -122,12 +124,25 @@ func check(t *testing.T, err error) {
 
 func start(t *testing.T) *cluster {
 	c := &cluster{Cluster: identitytest.New(t, 3), t: t, addresses: []string{"127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"}}
+	c.begin()
+	return c
+}
+
+// begin starts the cores with empty logs, in place of any that run.
+func (c *cluster) begin() {
+	t := c.t
+	for _, running := range c.cores {
+		check(t, running.Close())
+	}
+	c.cores, c.lines = nil, nil
 	for i, address := range c.addresses {
 		l := c.line()
+		disk := faultfs.NewMemory(rand.New(rand.NewPCG(1, uint64(i))))
 		config := core.Config{
-			Node: node.Config{Credentials: c.Core(i), Network: l, Listen: address}, Cores: c.addresses, DataDir: t.TempDir(), MarkDir: t.TempDir(),
+			Node: node.Config{Credentials: c.Core(i), Network: l, Listen: address, DataDir: t.TempDir()}, Cores: c.addresses,
+			DataDir: "/data", MarkDir: "/marks", FS: disk,
 		}
-		check(t, store.Format(vfs.OS{}, config.DataDir, store.Identity{Cluster: c.Core(i).Cluster(), Core: record.Core(i), Cores: 3}))
+		check(t, store.Format(disk, config.DataDir, store.Identity{Cluster: c.Core(i).Cluster(), Core: record.Core(i), Cores: 3}))
 		running, err := core.Start(t.Context(), config)
 		check(t, err)
 		t.Cleanup(func() { l.resume(); check(t, running.Close()) })
@@ -135,7 +150,6 @@ func start(t *testing.T) *cluster {
 	}
 	check(t, coretest.Found(c.Cluster, c.cores...))
 	time.Sleep(3 * time.Second)
-	return c
 }
 
 func (c *cluster) line(only ...string) *line {
