@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -83,8 +85,23 @@ func attempt[In, Out any](ctx context.Context, client *http.Client, core string,
 	call := connect.NewRequest(request.Msg)
 	certificate := rpc.Session(ctx).TLS.ConnectionState().PeerCertificates[0]
 	call.Header().Set(submit.BehalfHeader, submit.BehalfEncoding.EncodeToString(certificate.Raw))
-	return connect.NewClient[In, Out](client, "https://"+core+submit.BehalfPath+request.Spec().Procedure,
+	return connect.NewClient[In, Out](telling{client}, "https://"+core+submit.BehalfPath+request.Spec().Procedure,
 		connect.WithReadMaxBytes(transport.MaxFrameBytes), connect.WithAcceptCompression("gzip", nil, nil)).CallUnary(ctx, call)
+}
+
+var errUnsent = errors.New("nothing was sent")
+
+// telling marks the errors of requests that never had a connection, as when a core is down.
+type telling struct{ *http.Client }
+
+func (t telling) Do(request *http.Request) (*http.Response, error) {
+	var connected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	response, err := t.Client.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	if err != nil && !connected.Load() {
+		err = fmt.Errorf("%w: %s", errUnsent, err.Error())
+	}
+	return response, err
 }
 
 // attempts gathers how those at one call have ended. It is the one place that tells refused from unknown.
@@ -104,6 +121,9 @@ func (a *attempts[Out]) note(procedure, core string, response *connect.Response[
 	switch code := connect.CodeOf(err); {
 	case err == nil:
 		a.response = response.Msg
+	case errors.Is(err, errUnsent):
+		a.passing = err
+		return false
 	case code == connect.CodeUnimplemented && !connect.IsWireError(err): // from the status 404
 		a.final = rpc.Refusal(code, fmt.Errorf(
 			"the core at %s is of v0.5.0, which takes no client id or session through a receiver; upgrade all cores", core))

@@ -2,11 +2,13 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -242,6 +245,30 @@ func TestACutOffDepotRefusesOnlyWhatCannotBeDelivered(t *testing.T) {
 	}
 }
 
+func TestAnAttemptThatGotNoConnectionLeavesNoDoubt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := start(t)
+		uplink := &shutting{Network: virtual.Network(t)}
+		a := c.app(c.file("app"), c.depot("depot", c.file("west"), uplink).Addr())
+		a.submit(&v1.SubmitRequest{})
+		uplink.shut.Store(true)
+		wantRefusal(t, a.try(&v1.SubmitRequest{Client: 1, Seq: 1}), connect.CodeAborted)
+	})
+}
+
+// shutting keeps its connections, and can stop making new ones.
+type shutting struct {
+	transport.Network
+	shut atomic.Bool
+}
+
+func (s *shutting) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if s.shut.Load() {
+		return nil, net.ErrClosed
+	}
+	return s.Network.Dial(ctx, address)
+}
+
 // dialOnly leaves the connections of a depot's own applications alone.
 type dialOnly struct{ *line }
 
@@ -273,6 +300,7 @@ func TestAReceiverGoesOnOnceTheCoresHaveForgottenIt(t *testing.T) {
 		id := a.register()
 		a.submit(&v1.SubmitRequest{Data: []byte("old")})
 		c.begin()
+		time.Sleep(10 * time.Second) // Until then an attempt may meet a connection to an old core, and end unknown.
 		wantCode(t, a.try(&v1.SubmitRequest{Client: id, Seq: 1}), connect.CodeNotFound)
 		wantCode(t, a.try(&v1.SubmitRequest{Data: []byte("finds out")}), connect.CodeUnavailable)
 		a.submit(&v1.SubmitRequest{Data: []byte("new")})
