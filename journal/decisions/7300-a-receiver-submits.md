@@ -15,7 +15,7 @@ turn and conflicts, which a core already judges. Several ids on one pipeline wou
 `Pipeline` is not served: its caller must do the resending anyway, and can have its bytes carried ([7301](7301-a-receiver-carries.md)).
 
 The shared client also chooses the core for the second path. `submit.Guide` shows those calls to its policy as work that waits.
-In virtual time a hung core cost such a call 1.18 s without that, and about 20 ms with it.
+In virtual time a hung core cost such a call 1.18 s without that, and under 25 ms with it.
 
 ## Whose an id is
 
@@ -43,7 +43,19 @@ id to the file's name. Three cores of v0.5.0 took commands without an id and `Aw
 
 ## Measured
 
-MEASURED
+Real processes on loopback, three cores, JSON from one Node process. The machine lost 60% and more of its time to steal, so the rates say only
+how the ways compare, and roughly. They are three alternating runs of 3 s, with 64 callers and the handshakes included.
+
+| way | commands/s |
+| --- | --- |
+| At a core, without an id | 431, 274, 244 |
+| Through the receiver, without an id | 403, 244, 365 |
+| Through the receiver, with ids | 198, 173, 341 |
+| Carried, without an id | 91, 183, 486 |
+
+With each core paused in turn under 8 callers, the worst call took 344 ms without an id and 93 ms with one, in one run each.
+With two receivers of one file killed and wiped six times in turn, and a core paused each time, 16 callers with ids sent again after 654 errors.
+The log then had exactly the 2,300 commands that were acknowledged, each at its index.
 
 ## Left
 
