@@ -27,6 +27,9 @@ type checker struct {
 	// the highest that any client was told.
 	highestIndex, highestAcked uint64
 
+	// memoryBegins is the first index of format 7.
+	memoryBegins uint64
+
 	// spoiled has the blocks that have been in a hole of a disk which a fault had damaged.
 	spoiled record.Holes
 	// deletedBefore is the furthest trim that was decided.
@@ -184,14 +187,20 @@ func (k *checker) outcome(c record.Core, o sequencer.Outcome) {
 		k.nonces[turnName{o.Client, o.Turn}] = o.Seq
 	case sequencer.Committed:
 		for i := range o.Count {
-			if k.place(c, commandName{o.Client, o.Seq + i}, o.Index+i).digest != o.Digests[i] {
+			if k.place(c, commandName{o.Client, o.Seq + i}, o.Index+i).outcomeDigest() != o.Digests[i] {
 				k.w.fail(ExactlyOnce, "core %d acknowledges other bytes at index %d than were sent", c, o.Index+i)
 			}
 		}
-	case sequencer.Uncached: // A client takes this for a commit.
+	case sequencer.Rejected:
+		for i := range o.Count {
+			if k.reject(commandName{o.Client, o.Seq + i}, o.Rejection).outcomeDigest() != o.Digests[i] {
+				k.w.fail(OneVerdict, "core %d rejects another group than was sent: %+v", c, o)
+			}
+		}
+	case sequencer.Uncached: // A client takes this for a verdict.
 		last := commandName{o.Client, o.Seq + o.Count - 1}
-		if cmd := k.commands[last]; cmd == nil || cmd.index == 0 {
-			k.w.fail(ExactlyOnce, "core %d takes %+v for a repeat, and it is not committed", c, last)
+		if cmd := k.commands[last]; cmd == nil || !cmd.used() {
+			k.w.fail(ExactlyOnce, "core %d takes %+v for a repeat, and it has had no verdict", c, last)
 		}
 	case sequencer.Forgotten:
 		if k.w.shape.limits.Clients == sequencer.DefaultLimits.Clients {
@@ -207,13 +216,15 @@ func (k *checker) place(c record.Core, name commandName, index uint64) *command 
 	switch before := k.commands[commandName{name.client, name.seq - 1}]; {
 	case cmd == nil:
 		w.fail(ExactlyOnce, "core %d has %+v at index %d, which nobody sent", c, name, index)
+	case cmd.rejected:
+		w.fail(OneVerdict, "core %d has %+v at index %d, and it was rejected", c, name, index)
 	case cmd.index == index:
 		return cmd
 	case index != k.highestIndex+1:
 		w.fail(OneOrder, "core %d has %+v at index %d; it was at %d, and the stream ends at %d", c, name, index, cmd.index, k.highestIndex)
 	case cmd.index != 0:
 		w.fail(ExactlyOnce, "core %d has %+v at index %d, and it is at %d too", c, name, index, cmd.index)
-	case before != nil && before.index == 0:
+	case before != nil && !before.used():
 		w.fail(ExactlyOnce, "core %d has %+v at index %d, ahead of its turn", c, name, index)
 	case index <= cmd.after:
 		w.fail(RealTime, "%+v is at index %d, and was sent after %d was acknowledged", name, index, cmd.after)
@@ -251,6 +262,7 @@ func (k *checker) block(c record.Core, b stream.Block) {
 	if b.Number != known+1 || b.FirstIndex != previous.NextIndex() || index != b.NextIndex() {
 		w.fail(OneOrder, "core %d has block %+v, with entries up to %d, after %+v", c, b.Header, index, previous)
 	}
+	k.verdicts(previous, b)
 	k.blockTime(previous, b)
 	k.leaseTime(previous, b)
 	k.blocks = append(k.blocks, b)

@@ -49,6 +49,9 @@ type command struct {
 	after uint64
 	index uint64 // 0 until it is committed
 	acked bool
+	// group may be nil.
+	group    *group
+	rejected bool
 }
 
 type commandName struct {
@@ -102,7 +105,9 @@ func (c *client) tick() {
 	for range count {
 		c.newCommand()
 	}
-	c.send(c.unanswered()[len(c.open)-count:])
+	added := c.open[len(c.open)-count:]
+	w.join(added)
+	c.send(c.entriesOf(added))
 }
 
 func (c *client) newCommand() {
@@ -116,6 +121,9 @@ func (c *client) newCommand() {
 	if c.name != "" {
 		key = binary.AppendUvarint(nil, c.origin.Turn)
 	}
+	if w.racing != nil {
+		key, data = w.racing.drawKey(), append(data, key...)
+	}
 	c.lastSeq++
 	next := &command{
 		content: contentOf(stream.Command{Client: c.id, Seq: c.lastSeq, Key: key, Data: data}), key: key, data: data,
@@ -125,14 +133,22 @@ func (c *client) newCommand() {
 }
 
 // unanswered returns the client's opening, or else its open commands.
-func (c *client) unanswered() (entries []sequencer.Submitted) {
+func (c *client) unanswered() []sequencer.Submitted {
 	if c.origin == nil {
 		return []sequencer.Submitted{{Opening: c.opening}}
 	}
+	return c.entriesOf(c.open)
+}
+
+func (c *client) entriesOf(commands []*command) (entries []sequencer.Submitted) {
 	origin := *c.origin
 	origin.Acknowledged = c.lastSeq - uint64(len(c.open))
-	for _, open := range c.open {
-		entries = append(entries, sequencer.Submitted{Origin: &origin, Seq: open.name.seq, Key: open.key, Data: open.data})
+	for _, open := range commands {
+		if open.group == nil {
+			entries = append(entries, sequencer.Submitted{Origin: &origin, Seq: open.name.seq, Key: open.key, Data: open.data})
+		} else if open == open.first() {
+			entries = append(entries, sequencer.Submitted{Origin: &origin, Seq: open.name.seq, Group: &open.group.Group})
+		}
 	}
 	return entries
 }
@@ -189,7 +205,7 @@ func (c *client) hear(o sequencer.Outcome) {
 	case o.Verdict == sequencer.Forgotten:
 		c.w.result.Forgotten++
 		c.beginAnew()
-	case o.Verdict == sequencer.Committed || o.Verdict == sequencer.Uncached:
+	case o.Verdict == sequencer.Committed || o.Verdict == sequencer.Rejected || o.Verdict == sequencer.Uncached:
 		c.acknowledge(o)
 	case o.Verdict == sequencer.Expired:
 		for _, open := range c.open {
@@ -207,7 +223,11 @@ func (c *client) acknowledge(o sequencer.Outcome) {
 			c.w.check.highestAcked = max(c.w.check.highestAcked, open.index)
 		}
 	}
-	for len(c.open) > 0 && c.open[0].acked {
-		c.open, c.sentAt = c.open[1:], c.w.Now()
+	for len(c.open) > 0 {
+		whole := c.open[:1+c.open[0].last().name.seq-c.open[0].name.seq]
+		if !all(whole, func(cmd *command) bool { return cmd.acked }) {
+			break
+		}
+		c.open, c.sentAt = c.open[len(whole):], c.w.Now()
 	}
 }

@@ -49,7 +49,7 @@ func (w *world) gapFaults(others int) []func() {
 
 // finalize has a process ask for the latest format, until that is in force.
 func (p *process) finalize() {
-	if !p.w.shape.latest {
+	if !p.w.shape.latest && p.w.racing == nil {
 		return
 	}
 	p.tasks.Go(func() {

@@ -23,7 +23,9 @@ func (c *core) offer(from *client, entries []sequencer.Submitted) {
 			p.callers = append(p.callers, from)
 		}
 		for _, e := range entries[:min(len(entries), maxWaitingEntries-len(p.waiting))] {
-			p.waiting, p.waitingBytes = append(p.waiting, e), p.waitingBytes+e.Bytes()
+			if e, ok := p.admit(e); ok {
+				p.waiting, p.waitingBytes = append(p.waiting, e), p.waitingBytes+e.Bytes()
+			}
 		}
 	})
 }

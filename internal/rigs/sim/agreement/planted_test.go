@@ -33,7 +33,7 @@ var stagedBy = map[string]string{
 // that the simulator shows it as a breach of safety.
 func TestPlantedDefects(t *testing.T) {
 	safety := []agreement.Rule{agreement.OneOrder, agreement.ExactlyOnce, agreement.RealTime, agreement.Durable, agreement.OneSnapshot, agreement.AgreedTime, agreement.LeaseTime, agreement.OneHistory, agreement.OneList}
-	safety = append(safety, agreement.CurrentRead)
+	safety = append(safety, agreement.CurrentRead, agreement.OneVerdict)
 	for name, edit := range map[string]plant.Edit{
 		"a quorum one short, 3 of 7": {
 			File: "internal/consensus/paxos/slots.go", Old: "quorum := n.members.counted.majority()", New: "quorum := n.members.counted.majority() - n.view.All.Len()/7",
@@ -64,6 +64,18 @@ func TestPlantedDefects(t *testing.T) {
 		},
 		"a search starts too early in the log": {
 			File: "internal/consensus/sequencer/cache.go", Old: "miss.Block, 0;", New: "miss.Block/2, 0;",
+		},
+		"a condition misses a change right at its position": {
+			File: "internal/consensus/sequencer/recent.go", Old: "max(from, m.floor)", New: "max(from+1, m.floor)",
+		},
+		"a condition wins from below the floor": {
+			File: "internal/consensus/sequencer/group.go", Old: "if g.from < m.floor {", New: "if false {",
+		},
+		"a condition misses the keys from before a checkpoint": {
+			File: "internal/consensus/sequencer/recent.go", Old: "m.add(keyHash(r.Fixed()))", New: "m.add(0 * keyHash(r.Fixed()))",
+		},
+		"a condition is judged in another history": {
+			File: "internal/consensus/sequencer/anchor.go", Old: " && t[len(t)-1-int(back)] == a.trail", New: "",
 		},
 		"an old disk votes at once": {
 			File: "internal/consensus/paxos/node.go", Old: "Recovered: cfg.State.Recovered &&", New: "Recovered: cfg.State.Voter.Whole &&",
@@ -234,6 +246,9 @@ func TestPlantedDefects(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel() // most of a short search is its build
 			test := cmp.Or(stagedBy[name], "TestSeeds")
+			if strings.HasPrefix(name, "a condition") {
+				test = "TestGroupSeeds"
+			}
 			args := []string{"./internal/rigs/sim/agreement", "-vet=off", "-cpu", "8", "-run", test, "-seeds", "10000", "-failures", "1", "-safety"}
 			if strings.HasPrefix(name, "a gap") {
 				args = append(args, "-gaps")

@@ -118,7 +118,7 @@ func (w *world) restore() {
 	next.awaitEarlierBatches("the restored cores have stopped")
 }
 
-// drawUntil has half of the restores end at some command after the backup's first checkpoint.
+// drawUntil has half of the restores end at some command, the last of its group, after the backup's first checkpoint.
 func (w *world) drawUntil() restore.Until {
 	rng := rand.New(rand.NewPCG(w.options.Seed, 2))
 	fs := faultfs.NewMemory(rng)
@@ -135,7 +135,7 @@ func (w *world) drawUntil() restore.Until {
 	if first >= next || rng.IntN(2) == 0 {
 		return restore.Until{}
 	}
-	return restore.Until{Index: first + rng.Uint64N(next-first)}
+	return restore.Until{Index: w.check.committed[first+rng.Uint64N(next-first)-1].last().index}
 }
 
 // seatRestored makes the machines of the backup's list. A majority of them is restored, and the others may be empty.

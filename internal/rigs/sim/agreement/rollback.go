@@ -82,6 +82,8 @@ func (w *world) rollBack() {
 			goesOn = last.Count > 0 && all(next.clients, func(c *client) bool { return c.lastAckedWasSentAt > 0 })
 		}
 	}
+	w.outliveRollback(next)
+	w.checkUndoneConditions(next)
 	w.checkPositions(epoch, next.check.blocks)
 	w.checkFormers(&next.check)
 	w.result.Spares += next.result.Spares
@@ -91,6 +93,9 @@ func (w *world) rollBack() {
 // secondHistory returns a world with no machines, in which only blocks are checked.
 func (w *world) secondHistory() *world {
 	next := &world{options: w.options, rng: w.rng, shape: w.shape, loaded: true, drawnAt: startTime.UTC()}
+	if w.racing != nil {
+		next.racing = newRacing(w.racing.rng)
+	}
 	next.check = newChecker(next)
 	next.check.rolledBack = true
 	next.check.deletedBefore = w.check.deletedBefore // No copy has a later trim.

@@ -44,6 +44,8 @@ type Options struct {
 	Retentions     Retentions
 	// Gaps has cores vote past gaps. Otherwise the seed picks whether they do.
 	Gaps bool
+	// Groups has the clients send groups and conditions too.
+	Groups bool
 	// Compressed has each batch compressed at a level of its own.
 	Compressed bool
 	// DeclareLost ends each run with a blackout in which disks are declared lost, and get their spares only afterwards.
@@ -61,6 +63,8 @@ const (
 	OneOrder Rule = "one order"
 	// ExactlyOnce: the stream has what clients sent, once, in each one's order.
 	ExactlyOnce Rule = "exactly once"
+	// OneVerdict: a group is committed whole if its condition holds, and otherwise rejected for good.
+	OneVerdict Rule = "one verdict"
 	// RealTime: a command sent after another's acknowledgment comes after it.
 	RealTime Rule = "real-time order"
 	// CurrentRead: a read index is that of a committed command, and at least every index that was handed out before.
@@ -121,6 +125,8 @@ type Result struct {
 	Expiries, Fills int
 	// Passes counts the gaps that were passed. Parks counts the files of parked slots, Unparked their reads, and Forsaken the gaps given up.
 	Passes, Parks, Unparked, Forsaken int
+	// Wins and Rejections count the verdicts on conditions.
+	Wins, Rejections int
 	// Settled is how long the cluster took after the mending, and Survived how
 	// long after it lost a minority.
 	Settled, Survived time.Duration
@@ -140,6 +146,7 @@ type world struct {
 	net     network
 	check   checker
 	lines   *lines // nil where nobody publishes
+	racing  *racing
 	walls   wallClocks
 	result  Result
 	// schedulers has that of every process so far, and sequels the second histories.
@@ -265,6 +272,7 @@ func (w *world) populate() {
 func (w *world) run() {
 	w.drawShape()
 	w.drawGaps()
+	w.drawRacing()
 	w.tracef("%+v", w.shape)
 	w.populate()
 	w.startLines()

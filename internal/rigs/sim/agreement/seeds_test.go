@@ -38,14 +38,18 @@ func seedsToRun() int {
 	}
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, false) }
+
+func TestGroupSeeds(t *testing.T) { runSeeds(t, true) }
+
+func runSeeds(t *testing.T, groups bool) {
 	results := make([]agreement.Result, seedsToRun())
 	var next, failed atomic.Int64
 	var group sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(results)) && failed.Load() < *failures; i = next.Add(1) - 1 {
-				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random, Gaps: *gaps, Retentions: agreement.Retentions(*retain)}
+				options := agreement.Options{Seed: *firstSeed + uint64(i), RandomPolicies: *random, Gaps: *gaps, Groups: groups, Retentions: agreement.Retentions(*retain)}
 				if *trace {
 					options.Trace = os.Stdout
 				}
@@ -55,8 +59,8 @@ func TestSeeds(t *testing.T) {
 					if breach, _ := errors.AsType[*agreement.RuleError](err); !*safety || breach.Rule != agreement.Progress && breach.Rule != agreement.NoFailure {
 						failed.Add(1)
 					}
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/rigs/sim/agreement -run TestSeeds -v -seed %d -seeds 1 -random=%v -gaps=%v -retentions=%s -story",
-						options.Seed, err, options.Seed, *random, *gaps, *retain)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/rigs/sim/agreement -run %s -v -seed %d -seeds 1 -random=%v -gaps=%v -retentions=%s -story",
+						options.Seed, err, t.Name(), options.Seed, *random, *gaps, *retain)
 				}
 			}
 		})
@@ -99,6 +103,8 @@ func summarize(results []agreement.Result) string {
 		sum.Parks += r.Parks
 		sum.Unparked += r.Unparked
 		sum.Forsaken += r.Forsaken
+		sum.Wins += r.Wins
+		sum.Rejections += r.Rejections
 		settled, survived = append(settled, r.Settled), append(survived, r.Survived)
 	}
 	sum.Settled, sum.Survived = slices.Max(settled), slices.Max(survived)

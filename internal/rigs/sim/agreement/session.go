@@ -40,7 +40,7 @@ func (c *client) hearOpening(o sequencer.Outcome) {
 	}
 }
 
-// checkLastSeq requires that a process is told exactly what its predecessors have committed.
+// checkLastSeq requires that a process is told exactly what its predecessors have used.
 func (c *client) checkLastSeq(o sequencer.Outcome) {
 	if o.Index > 0 && c.id != o.Client {
 		c.w.fail(OneHistory, "client %d goes on in the session %d of another history, and is not told", c.id, o.Client)
@@ -48,11 +48,11 @@ func (c *client) checkLastSeq(o sequencer.Outcome) {
 	if c.w.check.rolledBack {
 		return
 	}
-	committed := func(seq uint64) bool {
+	used := func(seq uint64) bool {
 		cmd := c.w.check.commands[commandName{o.Client, seq}]
-		return cmd != nil && cmd.index != 0
+		return cmd != nil && cmd.used()
 	}
-	if (o.Index > 0 && !committed(o.Index)) || committed(o.Index+1) {
+	if (o.Index > 0 && !used(o.Index)) || used(o.Index+1) {
 		c.w.fail(ExactlyOnce, "client %d is told %d, which is not its last number", o.Client, o.Index)
 	}
 	if o.Index > 0 {
