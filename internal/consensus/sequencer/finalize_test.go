@@ -10,7 +10,7 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-func finalizing(t *testing.T, id uint64, format stream.Format) record.Batch {
+func finalizing(t testing.TB, id uint64, format stream.Format) record.Batch {
 	var proposer metadata.Proposer
 	if err := proposer.Propose(id, metadata.Finalize{Format: format}, nil); err != nil {
 		t.Fatal(err)

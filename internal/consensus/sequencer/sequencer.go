@@ -458,7 +458,7 @@ func (s *Sequencer) finish(header stream.Header, bodyBytes int) {
 // share of the log however large the table is, and come sooner while the log is being given up, to free it.
 func (s *Sequencer) checkpointDue() bool {
 	const streamBytesPerClient, leastBytesPerClient, keysPerClient = 1024, 128, 4
-	weight := len(s.table.clients) + (s.table.recent.count+len(s.table.trails))/keysPerClient
+	weight := len(s.table.clients) + s.table.recent.count/keysPerClient
 	now, due := s.table.trims(), max(s.table.limits.CheckpointBytes, streamBytesPerClient*weight)
 	if now != s.checkpointed {
 		due = leastBytesPerClient * weight
