@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tidewater.example/tidewater/internal/base/codec"
 	"tidewater.example/tidewater/internal/consensus/sequencer"
@@ -219,16 +220,17 @@ func (k *checker) weigh(g *group, next uint64) {
 
 // outliveRollback has the second history order what cores had taken in the first, as when batches survive at a core that was behind.
 func (w *world) outliveRollback(next *world) {
-	if w.racing == nil {
+	running := slices.IndexFunc(next.cores, func(c *core) bool { return c.process != nil })
+	if w.racing == nil || running < 0 {
 		return
 	}
-	p := next.anyRunning()
+	p := next.cores[running].process
 	for _, e := range w.racing.taken {
 		if !next.hasClient(e.Origin.Client) {
 			p.do(func() { p.waiting, p.waitingBytes = append(p.waiting, e), p.waitingBytes+e.Bytes() })
 		}
 	}
-	next.awaitCommit("the copies have stopped")
+	next.RunUntil(next.Now() + time.Second + 10*w.shape.beat)
 }
 
 func (w *world) hasClient(id stream.ClientID) bool {

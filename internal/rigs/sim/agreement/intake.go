@@ -22,7 +22,7 @@ func (c *core) offer(from *client, entries []sequencer.Submitted) {
 		if !slices.Contains(p.callers, from) {
 			p.callers = append(p.callers, from)
 		}
-		for _, e := range entries[:min(len(entries), maxWaitingEntries-len(p.waiting))] {
+		for _, e := range entries[:min(len(entries), max(maxWaitingEntries-len(p.waiting), 0))] {
 			if e, ok := p.admit(e); ok {
 				p.waiting, p.waitingBytes = append(p.waiting, e), p.waitingBytes+e.Bytes()
 			}
