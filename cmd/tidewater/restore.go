@@ -23,7 +23,7 @@ var errOtherEpoch = errors.New("only an archive has the history that --of-epoch 
 type restoreCommand struct {
 	ownedDataFlags
 	From       []string   `help:"An archive, a backup, or a stopped core's data folder. Repeat it to join them. Give every core the same." required:"" sep:"none" placeholder:"ARCHIVE"`
-	UntilIndex *uint64    `help:"End the log with this command." placeholder:"N" xor:"until"`
+	UntilIndex *uint64    `help:"End the log with this command. In a group, it must be the last." placeholder:"N" xor:"until"`
 	Until      *time.Time `help:"End the log before this time, as 2027-01-08T09:30:00Z." placeholder:"TIME" xor:"until"`
 	OfEpoch    uint64     `help:"Take the history of this epoch in an archive, which a restore or a blackout has undone. Default: the newest." placeholder:"N"`
 	OfCluster  string     `help:"The id of another cluster, whose log it is. The cores are then those that \"tidewater init\" named for this one." placeholder:"ID"`

@@ -9,11 +9,14 @@ import (
 )
 
 // The store's tests of the retention take this size for granted.
-func TestTheMostClientsAndSessionsMakeATableOf8MB(t *testing.T) {
+func TestTheMostClientsSessionsAndKeysMakeATableOf11MB(t *testing.T) {
 	limits := sequencer.DefaultLimits
-	s, err := sequencer.Replay(limits, record.State{}, nil)
-	if err != nil {
-		t.Fatal(err)
+	s := newCores(t, limits, 1).finalize().applier
+	for seq := range uint64(limits.Keys) {
+		s.Apply(batch(group(1, seq+1, nil, fmt.Sprint(seq))), nil)
+		if seq%uint64(limits.Keys/limits.Anchors) == 0 {
+			s.Seal(s.Last().LastSlot + 1)
+		}
 	}
 	const idsOfToday = 1 << 48
 	for i := range limits.Sessions {
@@ -23,8 +26,8 @@ func TestTheMostClientsAndSessionsMakeATableOf8MB(t *testing.T) {
 			{Opening: &sequencer.Opening{Owner: owner, Name: fmt.Sprintf("%063d", i)}},
 		}, idsOfToday)}, nil)
 	}
-	s.Seal(1)
-	if size := len(tableOf(s)); size < 63*limits.Sessions || size > 8e6 {
+	s.Seal(s.Last().LastSlot + 1)
+	if size := len(tableOf(s)); size < 63*limits.Sessions+9*limits.Keys || size > 11e6 {
 		t.Errorf("the table has %d bytes", size)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/consensus/sequencer"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
@@ -260,4 +261,23 @@ func TestABackupEndsBeforeItFillsItsCoresDisk(t *testing.T) {
 			t.Errorf("got %v, and the files %v", err, r.files("/backup", ""))
 		}
 	})
+}
+
+func TestARestoreEndsWithinNoGroup(t *testing.T) {
+	r := newRig(t)
+	r.move(metadata.Finalize{Format: stream.Format7})
+	r.grow(1)
+	group := &sequencer.Group{Commands: make([]sequencer.Keyed, 3)}
+	r.decide(sequencer.EncodeBatch([]sequencer.Submitted{{Origin: &r.origin, Seq: 4, Group: group}}, 0), true)
+	r.backUp("/backup")
+	for index := uint64(3); index <= 6; index++ {
+		report, err := r.restore(restore.Until{Index: index}, restore.Refuse, "/backup")
+		if index == 3 || index == 6 {
+			if err != nil || report.Last.NextIndex() != index+1 {
+				t.Errorf("until index %d, it ends with %+v: %v", index, report.Last, err)
+			}
+		} else if err == nil || !strings.Contains(err.Error(), "end at index 3, before the group, or at 6") || len(r.files("/restored", "")) > 0 {
+			t.Errorf("until index %d: %v, and the files %v", index, err, r.files("/restored", ""))
+		}
+	}
 }

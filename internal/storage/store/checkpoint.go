@@ -129,7 +129,7 @@ func (l *Log) writeCheckpoint(c record.Rebase) error {
 		return nil
 	}
 	file, half := encodeCheckpoint(c)
-	if err := l.writeFile(file.name(), half, half); err != nil {
+	if err := l.writeInSteps(file.name(), slices.Concat(half, half)); err != nil {
 		return err
 	}
 	l.checkpoint = record.Rebase{Header: c.Header, Table: c.Table}

@@ -3,9 +3,11 @@ package store_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
+	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
@@ -112,5 +114,23 @@ func TestARefillIsOneHoleHoweverLong(t *testing.T) {
 		}
 		r.fs.PowerCut()
 		r.open()
+	}
+}
+
+// The log's syncs wait behind whatever the disk has been given.
+func TestALargeCheckpointIsSyncedInABoundedNumberOfSteps(t *testing.T) {
+	for tableBytes, want := range map[int]int{1000: 1, 1_000_000: 8, 11_000_000: 20} {
+		r, table, syncs := newRig(t, 1), bytes.Repeat([]byte("table"), tableBytes/5), 0
+		header := r.appendBlock("block", 0).Header
+		r.fs.SetHook(func(op faultfs.Op, name string) error {
+			if op == faultfs.OpSync && strings.Contains(name, ".checkpoint") {
+				syncs++
+			}
+			return nil
+		})
+		r.must(r.log.AddCheckpoint(record.Checkpoint{Header: header, Table: func() []byte { return table }}))
+		if got, err := r.log.ReadCheckpoint(header.Number); err != nil || !bytes.Equal(got.Table, table) || syncs != want {
+			t.Errorf("a table of %d bytes took %d syncs, and %d bytes come back: %v", tableBytes, syncs, len(got.Table), err)
+		}
 	}
 }

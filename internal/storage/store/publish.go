@@ -98,6 +98,26 @@ func (f folder) writeFile(name string, parts ...[]byte) error {
 	return file.Close()
 }
 
+// writeInSteps is writeFile for a file that may be large. It syncs as it goes, so the log's
+// syncs wait behind little of it. The figures are in journal/decisions: 7101.
+func (f folder) writeInSteps(name string, whole []byte) error {
+	const leastStepBytes, mostSteps = 256 << 10, 20
+	stepBytes := max(leastStepBytes, len(whole)/mostSteps+1)
+	file, err := f.publish(name, func(file vfs.File) (err error) {
+		for at := 0; at < len(whole) && err == nil; at += stepBytes {
+			end := min(at+stepBytes, len(whole))
+			if err = file.WriteAt(int64(at), whole[at:end]); err == nil && end < len(whole) {
+				err = file.Sync()
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // install durably names the synced file at the path temporary. Until it has,
 // a flag tells the next start that the name may be in the page cache alone.
 func (f folder) install(temporary, name string) error {

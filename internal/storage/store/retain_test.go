@@ -53,14 +53,14 @@ func TestAgeIsThatOfTheCommands(t *testing.T) {
 	})
 }
 
-// A byte here stands for 1 kB. The most clients and sessions make a table of 8 MB, whatever they have sent.
+// A byte here stands for 1 kB. The most clients, sessions and keys make a table of 11 MB, whatever they have sent.
 func TestLargeClientTableStaysWithinTheRetention(t *testing.T) {
 	const mb = 1000
 	const encodingBlocks = 24 // A checkpoint is stored once it is encoded, about a second of stream later.
 	r := newRig(t, 1)
 	r.config.SegmentBytes = 128 * mb
 	r.restart()
-	most, table := int64(0), make([]byte, 8*mb)
+	most, table := int64(0), make([]byte, 11*mb)
 	for i := range 1000 {
 		last := r.appendBlock(strings.Repeat("x", 5*mb), 0).Header
 		if i%40 == 39 {

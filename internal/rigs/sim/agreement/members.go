@@ -204,7 +204,8 @@ func (p *process) requestSeat(place record.Core, was, seat metadata.Seat) {
 	p.call(request, func(ctx context.Context) error {
 		w, err := p.w, p.steward.ChangeCores(ctx, "operator", request, &metadata.Revocation{})
 		is := w.list().Seats[place]
-		granted := is.Address == seat.Address || slices.Contains(w.vacated, seat.Address)
+		// The core may have moved on, or left, before the answer came.
+		granted := slices.ContainsFunc(w.lists, func(list metadata.Cores) bool { return list.Seats[place].Address == seat.Address })
 		if request.GetRemove() != nil {
 			granted = is.Leaving || is.Name != seat.Name
 		}
