@@ -18,7 +18,7 @@ import (
 type Anchor struct{ block, trail uint64 }
 
 // AnchorOf returns that of a finished block.
-func AnchorOf(h stream.Header) Anchor { return Anchor{h.Number, uint64(h.Lease.Trail)} }
+func AnchorOf(h stream.Header) Anchor { return Anchor{h.Number, h.Lease.Trail} }
 
 // trails are those of the latest blocks of format 7 or later, up to the last. They are only appended to.
 type trails []uint64

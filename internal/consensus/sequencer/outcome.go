@@ -43,6 +43,7 @@ const (
 // Reason says why a condition has failed.
 type Reason uint8
 
+// The reasons.
 const (
 	// Changed: a command since the position has one of the keys.
 	Changed Reason = 1 + iota
