@@ -5,6 +5,7 @@ Both were built, and neither was kept. **So the lab's targets and the hub's are 
 ## Where a receiver's time goes
 
 With 3 cores and 12 receivers on five processors, the packed peak took 3.1 to 3.4 CPU-s/GB in four runs with under 5% stolen, for a target of 3.2. Fleets of 100 have taken more. Night, with 24 receivers, took 12.7 and 13.3, for 8.7.
+All but one of these runs had half of their receivers in the trials below.
 
 | packed peak | % |
 |---|---|
