@@ -14,7 +14,7 @@ by capacity. A hub counts with the part that two copies have, which is about 36 
 | --- | --- | --- |
 | `fleet-hubs.yaml`, 993 receivers | 1,204, late | 129 |
 | 2,500 | 129 | 129 |
-| 10,000 | not run | TENK |
+| 10,000 | not run | stopped for lack of processors, 9 s into its 35. The rise to the peak had a delivery p99 of 21 |
 | One region of it, with three cores | 2,671 and 3,113, late | 105, 112, 110 |
 
 What is left of the p99 is the two losses of a leader in 35 s. Of 60 fresh draws of a firm, 15 were late before and 16 after.
