@@ -21,6 +21,9 @@ A host that lacks time falls behind in all lanes. One that only stalls keeps up 
 Where time is lacking, the median worst wait stayed at 2.2 to 2.3 s, but the worst of 30 seeds rose from 2.9 to 4.0 s. The runs that are still late have spells
 for many seconds after the narrowing, which I did not trace.
 
+The pulls redraw the herd on shared hosts. On the seeds 40 to 69 it was late 14 times before and 15 after, with worst waits of 4.6 and 4.5 s. Four and three runs took over the 2.6 s that
+`TestAHerdOnNearlyFullLinesIsOnTime` allows its marked seed. That seed went from 2,410 to 2,691 ms.
+
 ## Hubs
 
 **Problem.** On 993 real receivers, 19 depots on sound machines were late behind hubs whose machines lost 30 to 55% of their time. A hub kept its share however its host stalled.
