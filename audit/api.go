@@ -52,6 +52,7 @@ type jsonCommand struct {
 	Key         string    `json:"key,omitempty"`
 	Data        []byte    `json:"data,omitempty"`
 	Time        time.Time `json:"time,omitzero"`
+	GroupEnd    uint64    `json:"groupEnd,string,omitempty"`
 	LeaseTimeUs int64     `json:"leaseTimeUs,string,omitempty"`
 }
 

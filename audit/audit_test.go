@@ -52,6 +52,13 @@ func audit(t *testing.T, run runCommand) {
 		t.Error("the run tried no filter, or no forbidden key")
 	}
 
+	if report.Won == 0 || report.Rejections[history.Changed] == 0 || report.Gaps == 0 || report.RegionOps == 0 || report.PagedGroups == 0 {
+		t.Error("the run tried no race")
+	}
+	if len(records) > 1 && history.Check(records[1], false).Rejections[history.OtherHistory] == 0 {
+		t.Error("the run tried no condition on an undone position")
+	}
+
 	// The same record, with one delivery changed, must fail.
 	for _, r := range h.Readings {
 		if len(r.Deliveries) > 0 {

@@ -100,7 +100,7 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 		append([]string{"issue", "--authority", dir, "receiver", embedded}, c.receivers...),
 	}
 	if c.Earlier == "" {
-		steps = append(steps, []string{"issue", "--authority", dir, "client", east, "--allow", eastKeys})
+		steps = append(steps, []string{"issue", "--authority", dir, "client", east, "--allow", eastKeys}, []string{"issue", "--authority", dir, "client", depot})
 	}
 	for _, name := range c.cores {
 		steps = append(steps, []string{"format", "--credentials", c.credentials(name), "--data-dir", c.path(name, "data")})
@@ -182,14 +182,22 @@ func (c *cluster) firstProgram() program {
 	return c.program
 }
 
+// depots are none in a rolling upgrade.
+func (c *cluster) depots() []string {
+	if c.Earlier != "" {
+		return nil
+	}
+	return c.receivers[:min(3, len(c.receivers))]
+}
+
 func (c *cluster) target() target {
 	limited := ""
 	if c.Earlier == "" {
 		limited = c.credentials(east)
 	}
 	return target{
-		limited: limited,
-		mixed:   c.Earlier != "", program: c.firstProgram(), operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
+		limited: limited, depots: c.depots(),
+		mixed: c.Earlier != "", program: c.firstProgram(), operator: c.credentials("operator"), cores: c.cores, receivers: c.receivers, address: c.board.address,
 		embed: tidewater.ReceiverConfig{Credentials: c.credentials(embedded), Listen: c.embeddedAt, Advertise: c.advertised(embedded)},
 	}
 }
@@ -229,6 +237,9 @@ func (c *cluster) startOne(name string) error {
 	}
 	if time.Now().Before(m.upgradeAt) {
 		argv = []string{filepath.Join(c.Earlier, "audit"), "node"}
+	}
+	if slices.Contains(c.depots(), name) {
+		argv = append(argv, "--submit-as", c.credentials(depot))
 	}
 	credentials, data := c.credentials(name), c.path(name, "data")
 	if m.former {

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -93,7 +94,7 @@ func (d *archiveDrill) archiving() []string {
 	return append([]string{"archive", "--to", d.archive, "--register", "audit"}, d.load.reach(outside)...)
 }
 
-// submit sends bursts, so that blocks have several commands.
+// submit sends bursts, so that blocks have several commands. Half of them are groups.
 func (d *archiveDrill) submit(ctx context.Context, site string, random *rand.Rand) {
 	client := d.load.dial(site)
 	if client == nil {
@@ -103,16 +104,31 @@ func (d *archiveDrill) submit(ctx context.Context, site string, random *rand.Ran
 	for sleep(ctx, upTo(random, 50*time.Millisecond)) {
 		var burst sync.WaitGroup
 		for range 1 + random.IntN(8) {
-			data := command{d.load.commands.Add(1), distinctSize + random.IntN(2000)}.bytes()
-			burst.Go(func() {
-				if index, err := client.Submit(ctx, data); err == nil {
-					d.mu.Lock()
-					defer d.mu.Unlock()
-					d.acknowledged[index] = data
-				}
-			})
+			commands := make([]tidewater.KeyedCommand, pick(random, []int{1, 3}))
+			for i := range commands {
+				commands[i].Data = command{d.load.commands.Add(1), distinctSize + random.IntN(2000)}.bytes()
+			}
+			burst.Go(func() { d.submitTogether(ctx, client, commands) })
 		}
 		burst.Wait()
+	}
+}
+
+func (d *archiveDrill) submitTogether(ctx context.Context, client *tidewater.Client, commands []tidewater.KeyedCommand) {
+	var first uint64
+	var err error
+	if len(commands) == 1 {
+		first, err = client.Submit(ctx, commands[0].Data)
+	} else {
+		first, err = client.SubmitGroup(ctx, tidewater.Group{Commands: commands})
+	}
+	if err != nil {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, c := range commands {
+		d.acknowledged[first+uint64(i)] = c.Data
 	}
 }
 
@@ -178,8 +194,19 @@ func (d *archiveDrill) lateCommand(stopLoad func()) tidewater.Command {
 	return pick(d.random, d.exported[len(d.exported)*9/10:])
 }
 
+// toIndex first tries an index within a group, which must fail and name the group's end.
 func (d *archiveDrill) toIndex(stopLoad func()) restoring {
-	last := d.lateCommand(stopLoad).Index
+	late := d.lateCommand(stopLoad)
+	for _, c := range slices.Backward(d.exported) {
+		if c.GroupEnd > c.Index {
+			out, err := d.runRestore(d.cores[0], "--from", d.archive, "--until-index", fmt.Sprint(c.Index))
+			if d.load.ctx.Err() == nil && (err == nil || !strings.Contains(out, fmt.Sprint(c.GroupEnd))) {
+				d.load.trouble("a restore up to index %d, of a group that ends at %d, printed %s: %v", c.Index, c.GroupEnd, out, err)
+			}
+			break
+		}
+	}
+	last := max(late.Index, late.GroupEnd)
 	return restoring{[]string{"--until-index", fmt.Sprint(last)}, last, last}
 }
 

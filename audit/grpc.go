@@ -100,6 +100,11 @@ func (s grpcSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 	}
 }
 
+func commandOf(c *v1.Command, in *v1.SubscribeResponse) tidewater.Command {
+	return tidewater.Command{Index: c.Index, Epoch: in.Epoch, Client: c.Client, Seq: c.Seq, Data: c.Data, Time: c.Time.AsTime(),
+		LeaseTime: time.UnixMicro(int64(c.LeaseTimeUs)), Proof: in.Proof, Sender: c.Sender, Key: []byte(c.Key), GroupEnd: c.GroupEnd}
+}
+
 // call reports whether the subscription goes on.
 func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Position, yield func(tidewater.Command, error) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, s.turn)
@@ -111,10 +116,11 @@ func (s grpcSource) call(ctx context.Context, node string, at *tidewater.Positio
 	}
 	defer func() { cancel(); _ = stream.Close() }()
 	for stream.Receive() {
+		if all := stream.Msg().Commands; len(all) > 0 {
+			s.notePageEnd("a gRPC response of "+node, all[len(all)-1].Index, stream.Msg().Epoch)
+		}
 		for _, got := range stream.Msg().Commands {
-			c := tidewater.Command{Index: got.Index, Epoch: stream.Msg().Epoch, Client: got.Client, Seq: got.Seq, Data: got.Data, Time: got.Time.AsTime(),
-				LeaseTime: time.UnixMicro(int64(got.LeaseTimeUs)), Proof: stream.Msg().Proof,
-				Sender: got.Sender, Key: []byte(got.Key)}
+			c := commandOf(got, stream.Msg())
 			if *at = c.Next(); !yield(c, nil) {
 				return false
 			}

@@ -25,10 +25,9 @@ func labelled(sender, key string, data []byte) history.Content {
 	return content.Under(sender, key)
 }
 
-func contentOf(c tidewater.Command) history.Content { return labelled(c.Sender, string(c.Key), c.Data) }
-
 func (c jsonCommand) delivery() history.Delivery {
-	return deliveryOf(c.Index, c.Client, c.Seq, labelled(c.Sender, c.Key, c.Data), c.Time, time.UnixMicro(c.LeaseTimeUs))
+	return deliveryOf(tidewater.Command{Index: c.Index, Client: c.Client, Seq: c.Seq, Sender: c.Sender, Key: []byte(c.Key), Data: c.Data,
+		Time: c.Time, LeaseTime: time.UnixMicro(c.LeaseTimeUs), GroupEnd: c.GroupEnd})
 }
 
 // beginKeyed draws a command of east's. Some are large and compress well, and some are forbidden.
@@ -96,6 +95,7 @@ func (w *workload) selectKeys(random *rand.Rand) {
 		s := history.Selection{From: max(w.highest.Load(), w.kept) + 1}
 		s.From -= random.Uint64N(min(s.From, 500))
 		s.Prefixes = []string{fmt.Sprint(eastKeys, random.IntN(3)), fmt.Sprintf("%s%d/gate-1", eastKeys, random.IntN(12))}
+		s.Prefixes = append(s.Prefixes, fmt.Sprintf("%s%d/%d", hotKeys, random.IntN(2*regions), random.IntN(keysPerRegion)))
 		ctx, cancel := context.WithTimeout(w.offering, upTo(random, 4*time.Second))
 		switch random.IntN(3) {
 		case 0:
@@ -121,7 +121,7 @@ func (w *workload) selectInGo(ctx context.Context, random *rand.Rand, s *history
 	s.Reader = "a subscriber at " + nodes[0]
 	subscriber, err := w.subscribe(pick(random, sites), nodes)
 	if err == nil {
-		err = selectFrom(ctx, subscriber.Reader, s)
+		err = w.selectFrom(ctx, subscriber.Reader, s)
 		_ = subscriber.Close()
 	}
 	// Other readers check that these two are true.
@@ -132,7 +132,7 @@ func (w *workload) selectInGo(ctx context.Context, random *rand.Rand, s *history
 	}
 }
 
-func selectFrom(ctx context.Context, reader tidewater.Reader, s *history.Selection) error {
+func (w *workload) selectFrom(ctx context.Context, reader tidewater.Reader, s *history.Selection) error {
 	if s.Since != 0 {
 		from, err := reader.Locate(ctx, time.Unix(0, int64(s.Since)))
 		if err != nil {
@@ -145,9 +145,12 @@ func selectFrom(ctx context.Context, reader tidewater.Reader, s *history.Selecti
 			return err
 		}
 		for _, c := range update.Commands {
-			s.Deliveries = append(s.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, contentOf(c), c.Time, c.LeaseTime))
+			s.Deliveries = append(s.Deliveries, deliveryOf(c))
 		}
 		s.Next = update.Next.Index
+		if s.Next > s.From {
+			w.notePageEnd(s.Reader, s.Next-1, update.Next.Epoch)
+		}
 	}
 	return errors.New("the subscription ended without an error")
 }
@@ -157,8 +160,8 @@ func (w *workload) selectInJSON(ctx context.Context, random *rand.Rand, s *histo
 	s.Reader, s.Next = "a JSON reader", s.From
 	for sleep(ctx, 20*time.Millisecond) {
 		var page struct {
-			NextIndex uint64 `json:",string"`
-			Commands  []jsonCommand
+			NextIndex, Epoch uint64 `json:",string"`
+			Commands         []jsonCommand
 		}
 		request := map[string]any{"fromIndex": s.Next, "keys": s.Prefixes, "limit": 1 + random.IntN(5)}
 		if w.api.call(ctx, 3*time.Second, pick(random, w.nodes()), "SubscribeService/Read", request, &page) != "" {
@@ -167,6 +170,8 @@ func (w *workload) selectInJSON(ctx context.Context, random *rand.Rand, s *histo
 		for _, c := range page.Commands {
 			s.Deliveries = append(s.Deliveries, c.delivery())
 		}
-		s.Next = page.NextIndex
+		if s.Next = page.NextIndex; s.Next > s.From {
+			w.notePageEnd(s.Reader, s.Next-1, page.Epoch)
+		}
 	}
 }

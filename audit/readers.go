@@ -24,9 +24,24 @@ type source interface {
 	Close() error
 }
 
-func deliveryOf(index, client, seq uint64, content history.Content, at, leaseTime time.Time) history.Delivery {
-	return history.Delivery{Index: index, Name: history.Name{Client: client, Seq: seq}, Content: content, At: now(),
-		Stamp: stampOf(at), LeaseStamp: stampOf(leaseTime)}
+func deliveryOf(c tidewater.Command) history.Delivery {
+	return history.Delivery{Index: c.Index, Name: history.Name{Client: c.Client, Seq: c.Seq}, Content: labelled(c.Sender, string(c.Key), c.Data), At: now(),
+		Stamp: stampOf(c.Time), LeaseStamp: stampOf(c.LeaseTime), GroupEnd: c.GroupEnd}
+}
+
+// isUndone reports whether the record's restore has undone a command.
+func (w *workload) isUndone(index, epoch uint64) bool { return epoch <= w.parent && index > w.kept }
+
+// notePageEnd takes the last index of a page, a batch or an update.
+func (w *workload) notePageEnd(reader string, index, epoch uint64) {
+	if !w.isUndone(index, epoch) {
+		w.write(func(h *history.History) {
+			if h.PageEnds == nil {
+				h.PageEnds = map[uint64]string{}
+			}
+			h.PageEnds[index] = reader
+		})
+	}
 }
 
 func (w *workload) keep(r history.Reading) {
@@ -55,7 +70,7 @@ func (w *workload) subscribeAnyhow(random *rand.Rand) (source, error) {
 		return tailSource{w, nodes}, nil
 	}
 	subscriber, err := w.subscribe(pick(random, sites), nodes)
-	return sometimesSlow(random, subscriber), err
+	return w.sometimesSlow(random, subscriber), err
 }
 
 // subscribePatiently checks no signature, and waits while a receiver on a thin line looks for its proof.
@@ -67,7 +82,7 @@ func (w *workload) startEmbedded(random *rand.Rand) (source, error) {
 	config := w.embed
 	config.Seeds = w.addresses(embedded, w.cores)
 	receiver, err := tidewater.StartReceiver(w.ctx, config)
-	return sometimesSlow(random, receiver), err
+	return w.sometimesSlow(random, receiver), err
 }
 
 // goSource is a Subscriber or a Receiver.
@@ -77,10 +92,13 @@ type goSource interface {
 }
 
 // slowSource reads batches, and now and then sleeps on one that is only lent.
-type slowSource struct{ goSource }
+type slowSource struct {
+	goSource
+	load *workload
+}
 
-func sometimesSlow(random *rand.Rand, s goSource) source {
-	return pick(random, []source{s, slowSource{s}})
+func (w *workload) sometimesSlow(random *rand.Rand, s goSource) source {
+	return pick(random, []source{s, slowSource{s, w}})
 }
 
 func (s slowSource) Subscribe(ctx context.Context, at tidewater.Position) iter.Seq2[tidewater.Command, error] {
@@ -91,6 +109,8 @@ func (s slowSource) Subscribe(ctx context.Context, at tidewater.Position) iter.S
 				yield(tidewater.Command{}, err)
 				return
 			}
+			last := batch[len(batch)-1]
+			s.load.notePageEnd("a batch in Go", last.Index, last.Epoch)
 			if time.Since(woke) > 300*time.Millisecond {
 				sleep(ctx, 700*time.Millisecond)
 				woke = time.Now()
@@ -137,7 +157,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			}
 			return ctx.Err() == nil || w.ctx.Err() != nil
 		}
-		if c.Epoch <= w.parent && c.Index > w.kept {
+		if w.isUndone(c.Index, c.Epoch) {
 			undone = true
 			w.reached(r, c)
 			continue
@@ -146,7 +166,7 @@ func (w *workload) read(ctx context.Context, from source, at tidewater.Position,
 			w.trouble("%s went on at index %d in another history", r.Reader, c.Index)
 			return true
 		}
-		r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, contentOf(c), c.Time, c.LeaseTime))
+		r.Deliveries = append(r.Deliveries, deliveryOf(c))
 		if r.Live != "" && len(r.Deliveries) == stretch {
 			w.keep(*r)
 			*r = history.Reading{Reader: r.Reader, Live: r.Live, From: c.Index + 1, Deliveries: make([]history.Delivery, 0, stretch)}
@@ -277,15 +297,20 @@ func (w *workload) followPages(random *rand.Rand) {
 
 // readPage asks in JSON.
 func (w *workload) readPage(random *rand.Rand, node string) {
-	r := history.Reading{Reader: "a page of " + node, From: w.applied() + 1}
-	r.From -= random.Uint64N(min(r.From, 1<<random.IntN(16)))
-	before, epoch := w.epochs.upTo(r.From - 1)
-	r.From, epoch = before+1, max(epoch, w.epoch.Load())
+	from := w.applied() + 1
+	w.readPageAt(node, from-random.Uint64N(min(from, 1<<random.IntN(16))), 20)
+}
+
+// readPageAt begins earlier if no reader has got so far.
+func (w *workload) readPageAt(node string, from, limit uint64) {
+	before, epoch := w.epochs.upTo(from - 1)
+	r := history.Reading{Reader: "a page of " + node, From: before + 1}
+	epoch = max(epoch, w.epoch.Load())
 	var page struct {
 		Epoch    uint64 `json:",string"`
 		Commands []jsonCommand
 	}
-	request := map[string]uint64{"fromIndex": r.From, "epoch": epoch, "limit": 20}
+	request := map[string]uint64{"fromIndex": r.From, "epoch": epoch, "limit": limit}
 	switch code := w.api.call(w.offering, 500*time.Millisecond, node, "SubscribeService/Read", request, &page); {
 	case code == "out_of_range":
 		r.Oldest = r.From + 1 // at least
@@ -300,6 +325,9 @@ func (w *workload) readPage(random *rand.Rand, node string) {
 	for _, c := range page.Commands {
 		w.noteEpoch(c.Index, page.Epoch)
 		r.Deliveries = append(r.Deliveries, c.delivery())
+	}
+	if n := len(page.Commands); n > 0 {
+		w.notePageEnd(r.Reader, page.Commands[n-1].Index, page.Epoch)
 	}
 	w.keep(r)
 }

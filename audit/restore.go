@@ -28,6 +28,10 @@ func (n *nemesis) restore(ctx context.Context) error {
 	w.record = old.record.Restored(now())
 	w.parent, w.kept, w.revoked, w.users = w.epoch.Load(), w.record.Kept, old.revoked, old.users
 	_, w.keptEpoch = old.epochs.upTo(max(w.kept, 1))
+	if l := old.lastLookup.Load(); l != nil && l.Next-1 > w.kept {
+		w.undoneLookup = new(*l)
+		w.undoneLookup.Undone = true
+	}
 	w.commands.Store(old.commands.Load())
 	n.load, n.kind, n.known = w, "restore", false
 

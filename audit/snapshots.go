@@ -136,7 +136,7 @@ func (w *workload) loadInGo(ctx context.Context, node string) (index uint64) {
 		if _, trimmed := errors.AsType[*tidewater.TrimmedError](err); err != nil && !trimmed && ctx.Err() == nil {
 			w.trouble("%s: %v", r.Reader, err)
 		} else if err == nil && c.Epoch >= w.epoch.Load() {
-			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, contentOf(c), c.Time, c.LeaseTime))
+			r.Deliveries = append(r.Deliveries, deliveryOf(c))
 			w.keep(r)
 		}
 		break
@@ -167,8 +167,7 @@ func (w *workload) loadOverGRPC(ctx context.Context, node string) (index uint64)
 	}
 	if stream.Err() == nil && stream.Msg().Epoch >= w.epoch.Load() {
 		for _, c := range stream.Msg().Commands {
-			r.Deliveries = append(r.Deliveries, deliveryOf(c.Index, c.Client, c.Seq, labelled(c.Sender, c.Key, c.Data),
-				c.Time.AsTime(), time.UnixMicro(int64(c.LeaseTimeUs))))
+			r.Deliveries = append(r.Deliveries, deliveryOf(commandOf(c, stream.Msg())))
 		}
 		w.keep(r)
 	}

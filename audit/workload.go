@@ -31,7 +31,9 @@ type target struct {
 	// mixed is whether some nodes may be of an earlier release.
 	mixed            bool
 	cores, receivers []string
-	address          func(party, node string) string
+	// depots are the receivers that keep the latest commands of the hot keys, and take submits.
+	depots  []string
+	address func(party, node string) string
 	// embed describes the receiver inside the recorder, but for its seeds. Without
 	// credentials there is none.
 	embed tidewater.ReceiverConfig
@@ -83,6 +85,9 @@ type workload struct {
 	removed sync.Map
 	// replicas holds the last index that each holder of locks or leases has applied.
 	replicas [6]atomic.Uint64
+	// lastLookup is a view's latest answer, and undoneLookup one that the record's restore has undone, if any.
+	lastLookup   atomic.Pointer[lookup]
+	undoneLookup *lookup
 	// last is the index at which readers stop, or 0 while there is none.
 	last atomic.Uint64
 
@@ -212,6 +217,9 @@ func (w *workload) startUsers() {
 		w.writers.Go(w.askWhatIsCurrent)
 		users = append(users, w.resendOther)
 	}
+	if len(w.depots) > 0 {
+		w.startRacers()
+	}
 	for _, user := range users {
 		w.spawn(&w.writers, user)
 	}
@@ -301,6 +309,11 @@ func (w *workload) finish(lastFault func()) {
 		w.trouble("%v", err)
 		w.cancel()
 	}
+	var views sync.WaitGroup
+	for _, node := range w.depots {
+		w.spawn(&views, func(random *rand.Rand) { w.mustServeLatest(node, random) })
+	}
+	views.Wait()
 	// One more command shows where the order ends, and wakes the readers. Two are
 	// needed, since a reader may pass the first before last is set.
 	w.within("a last command", func() {

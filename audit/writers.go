@@ -65,6 +65,13 @@ func (w *workload) end(a history.Attempt) {
 
 // endWith records the Go client's result, and returns the attempt as it ended.
 func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result) history.Attempt {
+	a = w.withResult(a, client, r)
+	w.end(a)
+	return a
+}
+
+func (w *workload) withResult(a history.Attempt, client uint64, r tidewater.Result) history.Attempt {
+	lost, isLost := errors.AsType[*tidewater.RejectedError](r.Err)
 	a.Name, a.Index = history.Name{Client: client, Seq: r.Seq}, r.Index
 	unknown, isUnknown := errors.AsType[*tidewater.UnknownError](r.Err)
 	if errors.Is(r.Err, tidewater.ErrForgotten) || errors.Is(r.Err, tidewater.ErrConflict) {
@@ -73,6 +80,8 @@ func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result)
 	switch {
 	case r.Err == nil:
 		a.Outcome = history.Committed
+	case isLost:
+		a.Outcome, a.Rejection = history.Rejected, history.Rejection{Reason: reasonsInGo[lost.Reason], Index: lost.ChangedIndex}
 	case errors.Is(r.Err, tidewater.ErrRefused):
 		a.Outcome = history.Refused
 	case errors.Is(r.Err, tidewater.ErrExpired):
@@ -86,7 +95,6 @@ func (w *workload) endWith(a history.Attempt, client uint64, r tidewater.Result)
 	if a.Name.Seq == 0 {
 		a.Name = history.Name{}
 	}
-	w.end(a)
 	return a
 }
 

@@ -28,7 +28,7 @@ func (w *workload) post(core string, timeout time.Duration, name history.Name, c
 	a := begin(outside, c.number, request.Data)
 	var answer jsonCommand
 	outcome, ok := outcomes[w.api.call(w.ctx, timeout, core, "SubmitService/Submit", request, &answer)]
-	a.Core, a.Name, a.Outcome = core, name, outcome
+	a.Core, a.Name, a.Nameless, a.Outcome = core, name, name == history.Name{}, outcome
 	// Earlier releases may give one attempt the "early" of another, and say so in their docs.
 	if !ok || w.mixed && outcome == history.Early {
 		a.Outcome = history.Unknown
@@ -40,9 +40,11 @@ func (w *workload) post(core string, timeout time.Duration, name history.Name, c
 }
 
 // register returns a new client id, or 0 if the load ends first.
-func (w *workload) register(random *rand.Rand) uint64 {
+func (w *workload) register(random *rand.Rand) uint64 { return w.registerAt(random, w.cores) }
+
+func (w *workload) registerAt(random *rand.Rand, nodes []string) uint64 {
 	var registered jsonCommand
-	for w.api.call(w.ctx, time.Second, pick(random, w.cores), "SubmitService/Register", struct{}{}, &registered) != "" {
+	for w.api.call(w.ctx, time.Second, pick(random, nodes), "SubmitService/Register", struct{}{}, &registered) != "" {
 		if !sleep(w.offering, 50*time.Millisecond) {
 			return 0
 		}
@@ -133,12 +135,12 @@ func (w *workload) resendOld(random *rand.Rand) {
 	}
 }
 
-// resendOther sends other bytes under the names of committed commands. They are not recorded,
+// resendOther sends other bytes under the names of committed or rejected commands. They are not recorded,
 // so their delivery would count as an invention.
 func (w *workload) resendOther(random *rand.Rand) {
 	for w.pace(50 * time.Millisecond) {
 		old, core := w.anyAttempt(random), pick(random, w.cores)
-		if old.Outcome != history.Committed || old.Name == (history.Name{}) {
+		if old.Outcome != history.Committed && old.Outcome != history.Rejected || old.Name == (history.Name{}) {
 			continue
 		}
 		request := jsonCommand{Client: old.Name.Client, Seq: old.Name.Seq, Data: command{w.commands.Add(1), max(distinctSize, old.Content.Size)}.bytes()}

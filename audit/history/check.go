@@ -19,6 +19,10 @@ type command struct {
 	index uint64
 	// known is when it was first acknowledged or delivered.
 	acknowledged, known Time
+	group               *Group
+	// rejected is whether any attempt was, and lostBefore the index that skipped its number, or 0.
+	rejected   bool
+	lostBefore uint64
 }
 
 type checker struct {
@@ -32,6 +36,10 @@ type checker struct {
 	at       map[uint64]*command
 	// firstUnread is the least index that is unread, if any is.
 	firstUnread uint64
+	// changes has each key's indexes, in order.
+	changes map[string][]uint64
+	// unnamedLosers may have used numbers that nobody was told, and that no gap has claimed.
+	unnamedLosers []*command
 }
 
 // Check compares a record with the promises. It holds deliveries to their time
@@ -41,8 +49,9 @@ func Check(h *History, timed bool) *Report { return &check(h, timed).Report }
 func check(h *History, timed bool) *checker {
 	c := &checker{
 		History: h,
-		Report:  Report{Neighbors: h.MostNeighbors, Stall: h.LongestStall, Forged: h.Lies, Conflicting: h.Conflicts, Broken: map[Promise]Breach{}, Outcomes: map[Outcome]int{}, Faults: map[string]int{}, Late: map[Time]map[string]Time{}},
+		Report:  Report{Neighbors: h.MostNeighbors, Stall: h.LongestStall, Forged: h.Lies, Conflicting: h.Conflicts, Broken: map[Promise]Breach{}, Outcomes: map[Outcome]int{}, Faults: map[string]int{}, Late: map[Time]map[string]Time{}, Rejections: map[Reason]int{}},
 		order:   map[uint64]Delivery{}, commands: map[uint64]*command{}, named: map[Name]*command{}, at: map[uint64]*command{},
+		changes: map[string][]uint64{},
 	}
 	for _, trouble := range h.Troubles {
 		c.breach(Recovers, "%s", trouble)
@@ -50,10 +59,14 @@ func check(h *History, timed bool) *checker {
 	c.checkReadings()
 	c.gatherCommands()
 	c.checkOrigins()
+	c.gatherGroups()
 	c.checkUnread()
 	c.checkTrims()
 	c.checkAnswers()
 	c.checkSequence()
+	c.checkGroups()
+	c.checkLookups()
+	c.checkRegions()
 	c.checkMinorities()
 	c.checkDeaf()
 	c.checkReturns()
@@ -141,7 +154,8 @@ func (c *checker) gatherCommands() {
 			cmd.acknowledged = min(cmd.acknowledged, a.Return)
 			cmd.known = cmd.acknowledged
 		}
-		if a.Outcome != Committed && a.Outcome != Unknown && a.Outcome != Expired {
+		cmd.rejected = cmd.rejected || a.Outcome == Rejected
+		if !slices.Contains([]Outcome{Committed, Rejected, Unknown, Expired}, a.Outcome) {
 			continue
 		}
 		cmd.possible = true
@@ -173,6 +187,8 @@ func (c *checker) checkOrigins() {
 			c.breach(NotInvented, "nobody submitted index %d, %v of %d bytes", index, d.Name, d.Content.Size)
 		case !cmd.possible:
 			c.breach(RefusedGone, "index %d, %v, was %s at %s", index, d.Name, cmd.first.Outcome, clock(cmd.first.Return))
+		case cmd.rejected:
+			c.breach(LoserGone, "index %d, %v, was rejected", index, d.Name)
 		case cmd.index != 0:
 			c.breach(AtMostOnce, "%v is at %d and at %d", d.Name, cmd.index, index)
 		case cmd.name != (Name{}) && cmd.name != d.Name:
@@ -213,7 +229,7 @@ func (c *checker) checkAnswers() {
 			if cmd.first.Call >= c.RestoredAt && (c.CrowdedAt == 0 || a.Return < c.CrowdedAt) {
 				c.breach(SafeRetry, "%s had forgotten client %d at %s", a.Core, a.Name.Client, clock(a.Return))
 			}
-		case Refused, Unknown, Lost:
+		case Refused, Rejected, Unknown, Lost:
 		}
 	}
 }
@@ -223,6 +239,10 @@ func (c *checker) mayHaveExpired(a Attempt, cmd *command) bool {
 	later := c.named[Name{a.Name.Client, a.Name.Seq + RetryWindow}]
 	pushedOut := later != nil && later.first.Call <= a.Return
 	trimmed := c.trimAsked(cmd.index+1, a.Return) || c.aged(cmd.index, a.Return)
+	if cmd.mayHaveLost() { // Its place in the log is unknown, but for being after its position.
+		since := cmd.group.Since
+		return pushedOut || since.Undone || c.trimAsked(since.Next, a.Return) || c.RetainAge > 0 && cmd.first.Call <= a.Return-c.RetainAge || c.CutShort
+	}
 	return cmd.index != 0 && (pushedOut || trimmed) || c.mayBeUnread(cmd)
 }
 
@@ -232,7 +252,8 @@ func (c *checker) checkSequence() {
 	latest := &command{} // of those so far, the one submitted last
 	for _, index := range c.indexes {
 		name, cmd := c.order[index].Name, c.at[index]
-		if name.Seq <= last[name.Client] || name.Seq > last[name.Client]+1 && index < c.firstUnread {
+		// The record before a restore has checked the gaps in what that kept.
+		if name.Seq <= last[name.Client] || index > c.Kept && index < c.firstUnread && !c.usedByLosers(index, last[name.Client]) {
 			c.breach(ClientOrder, "index %d is %v, after seq %d", index, name, last[name.Client])
 		}
 		last[name.Client] = name.Seq

@@ -16,7 +16,7 @@ func honest() *History {
 	for i := range uint64(6) {
 		at, name, content := Time(i+1)*time.Minute, Name{i%2 + 1, i/2 + 1}, ContentOf([]byte{byte(i)})
 		h.Attempts = append(h.Attempts, Attempt{Command: i, Name: name, Content: content, Call: at, Return: at + time.Second, Outcome: Committed, Index: i + 1})
-		order = append(order, Delivery{i + 1, name, content, at + 2*time.Second, at, at})
+		order = append(order, Delivery{i + 1, name, content, at + 2*time.Second, at, at, 0})
 	}
 	retry := h.Attempts[0]
 	retry.Core, retry.Call, retry.Return = "a", 10*time.Minute, 11*time.Minute
@@ -86,7 +86,7 @@ func leaseStamp(h *History, index int, by time.Duration) {
 
 // deliver adds a seventh index.
 func deliver(h *History, name Name, content Content) {
-	h.Readings = append(h.Readings, Reading{From: 7, Deliveries: []Delivery{{7, name, content, time.Hour, time.Hour, time.Hour}}})
+	h.Readings = append(h.Readings, Reading{From: 7, Deliveries: []Delivery{{7, name, content, time.Hour, time.Hour, time.Hour, 0}}})
 }
 
 // swap has every reader and writer agree that two indexes hold each other's command.

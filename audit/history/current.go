@@ -25,15 +25,21 @@ type Await struct {
 
 // checkIndexReads holds each to all that was acknowledged, delivered or read before its call.
 func (c *checker) checkIndexReads() {
-	known := slices.Clone(c.IndexReads)
+	reads := slices.Clone(c.IndexReads)
+	c.Reads = len(reads)
+	for _, l := range c.Lookups {
+		if !l.Local {
+			reads = append(reads, IndexRead{"the view of " + l.Node, l.Call, l.Return, l.Next - 1})
+		}
+	}
+	known := slices.Clone(reads)
 	for index, cmd := range c.at {
 		known = append(known, IndexRead{Return: cmd.known, Index: index})
 	}
 	slices.SortFunc(known, func(a, b IndexRead) int { return cmp.Compare(a.Return, b.Return) })
 	byCall := func(a, b IndexRead) int { return cmp.Compare(a.Call, b.Call) }
 	var least uint64
-	for _, r := range slices.SortedFunc(slices.Values(c.IndexReads), byCall) {
-		c.Reads++
+	for _, r := range slices.SortedFunc(slices.Values(reads), byCall) {
 		for ; len(known) > 0 && known[0].Return < r.Call; known = known[1:] {
 			least = max(least, known[0].Index)
 		}

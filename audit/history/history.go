@@ -42,6 +42,10 @@ type History struct {
 	Sightings  []Sighting
 	IndexReads []IndexRead
 	Awaits     []Await
+	Groups     []Group
+	Lookups    []Lookup
+	// PageEnds names a reader for each index after which one got a page, a batch or a position.
+	PageEnds map[uint64]string
 	// Publications, Loadings and Censuses are of snapshots.
 	Publications []Publication
 	Loadings     []Loading
@@ -90,6 +94,7 @@ type Outcome string
 const (
 	Committed Outcome = "committed"
 	Refused   Outcome = "refused"
+	Rejected  Outcome = "rejected"
 	Unknown   Outcome = "unknown"
 	Expired   Outcome = "expired"
 	Early     Outcome = "early"
@@ -102,16 +107,19 @@ type Attempt struct {
 	// Command numbers the commands. Those of one writer rise in the order of its calls.
 	Command uint64
 	// Name is zero if the writer never learned one.
-	Name    Name
-	Content Content
+	Name Name
+	// Nameless says that the writer left the name to the node.
+	Nameless bool
+	Content  Content
 	// Forbidden says that the writer's credentials do not allow Key.
 	Key       string
 	Forbidden bool
-	// Core was asked, if the writer chose one. Otherwise Site is where its Go client sat.
+	// Core is the node that was asked, if the writer chose one. Otherwise Site is where its Go client sat.
 	Core, Site   string
 	Call, Return Time
 	Outcome      Outcome
 	Index        uint64
+	Rejection    Rejection
 }
 
 // Delivery is one command as a reader got it.
@@ -122,6 +130,7 @@ type Delivery struct {
 	At      Time
 	// Stamp is the time that the cores gave it, and LeaseStamp its lease time, or 0 if the reader is not told.
 	Stamp, LeaseStamp Time
+	GroupEnd          uint64
 }
 
 // Reading is what one reader got from one starting index on. An application's

@@ -156,7 +156,7 @@ func (c *checker) checkLeases() {
 	c.Unreleased = len(open)
 	c.checkFences()
 	for name, ops := range byName {
-		if result := porcupine.CheckOperationsTimeout(leaseModel, ops, lockSearchLimit); result != porcupine.Ok {
+		if result := porcupine.CheckOperationsTimeout(leaseModel, ops, searchLimit); result != porcupine.Ok {
 			c.breach(Leases, "Porcupine calls the %d calls about lease %s %s", len(ops), name, result)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// lockSearchLimit bounds Porcupine's search. Running out of it is a failure too.
-const lockSearchLimit = 2 * time.Minute
+// searchLimit bounds Porcupine's search. Running out of it is a failure too.
+const searchLimit = 2 * time.Minute
 
 // LockOp is one call of a lock service, in which each holder submits its calls
 // and reads the answer from its own replica of the state.
@@ -64,7 +64,7 @@ func (c *checker) checkLocks() {
 		byLock[op.Lock] = append(byLock[op.Lock], porcupine.Operation{ClientId: op.Holder, Input: op, Call: int64(op.Call), Return: int64(op.Return)})
 	}
 	for lock, ops := range byLock {
-		if result := porcupine.CheckOperationsTimeout(lockModel, ops, lockSearchLimit); result != porcupine.Ok {
+		if result := porcupine.CheckOperationsTimeout(lockModel, ops, searchLimit); result != porcupine.Ok {
 			c.breach(Locks, "Porcupine calls the %d calls of lock %d %s", len(ops), lock, result)
 		}
 	}

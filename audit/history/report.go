@@ -39,6 +39,13 @@ const (
 	KeptSnapshot   Promise = "an acknowledged snapshot lasts until there is a newer one"
 	AllowedKeys    Promise = "credentials submit only under the keys that they allow"
 	WholeSelection Promise = "a reader of some keys, or since a time, gets those commands and no others"
+	WholeGroup     Promise = "a group has consecutive indexes or none, and each command tells its end"
+	WholePage      Promise = "no page, batch, view or backup ends within a group"
+	TrueWinner     Promise = "a condition wins only if its keys are unchanged in this history"
+	TrueLoser      Promise = "a condition loses only for a true reason"
+	LoserGone      Promise = "a rejected command is never delivered"
+	TrueLatest     Promise = "Get and List give each key's latest command as of their position"
+	Conditions     Promise = "groups, conditions and current Gets are linearizable"
 	Recovers       Promise = "faults cost only time"
 	Finishes       Promise = "the run finishes, so that all of it can be checked"
 	Timely         Promise = "a connected receiver delivers within 2 s"
@@ -68,6 +75,11 @@ type Report struct {
 	Reads, Looks, Yeses, Noes int
 	// Selected and Skipped count commands for readers of some keys, and Forbidden the refusals of a key.
 	Selected, Skipped, Forbidden int
+	// Won counts the conditions that held, Rejections the answers to others, and Gaps the numbers that readers saw losers skip.
+	Won, Gaps  int
+	Rejections map[Reason]int
+	// Gets counts Lookups, RegionOps what Porcupine has ordered, and PagedGroups the pages that ended just with a group.
+	Gets, RegionOps, PagedGroups int
 	// Unreleased counts the leases that were granted, and not seen to be released.
 	LeaseOps, Unreleased int
 	// Renamed is the most commands that one blackout was seen to give another epoch.
@@ -125,6 +137,8 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "current: %d read indexes, %d reads of a lock; await said yes %d times, and no %d times\n",
 		r.Reads, r.Looks, r.Yeses, r.Noes)
 	fmt.Fprintf(&b, "keys:    %d commands selected, %d skipped, %d forbidden\n", r.Selected, r.Skipped, r.Forbidden)
+	fmt.Fprintf(&b, "groups:  %d conditions won, rejections %v, %d numbers skipped; %d Gets, %d calls linearized, %d pages ended by a group\n",
+		r.Won, r.Rejections, r.Gaps, r.Gets, r.RegionOps, r.PagedGroups)
 	fmt.Fprintf(&b, "states:  %d snapshots published, %d loaded\n", r.Published, r.Loaded)
 	fmt.Fprintf(&b, "lies:    %d forged frames, %d refusals of other bytes under a used name\n", r.Forged, r.Conflicting)
 	fmt.Fprintf(&b, "timing:  %d deliveries owed, the slowest after %v; up to %d neighbors; status within %v; the recorder stalled for up to %v\n",

@@ -49,7 +49,7 @@ func (h *History) Restored(at Time) History {
 	commands := check(h, false).commands
 	for _, a := range h.Attempts {
 		if index := commands[a.Command].index; index == 0 || index > next.Kept {
-			a.Outcome = Lost
+			a.Outcome, a.Rejection = Lost, Rejection{}
 		} else if a.Outcome == Expired { // the commands that pushed it out may be lost
 			a.Outcome = Unknown
 		}
