@@ -28,6 +28,10 @@ var (
 type etcdCluster struct {
 	*failover
 	members []etcdConnection
+	dial    func(addr string) (etcdConnection, error)
+	// callers are the connections of a store's callers, and nodeClient is how Node calls it.
+	callers    [etcdMembers]etcdConnection
+	nodeClient string
 }
 
 type etcdConnection struct {
@@ -58,7 +62,7 @@ func etcdWith(flags ...string) func(context.Context, *rig) (cluster, error) {
 			}
 			return etcdConnection{c, keys}, err
 		}
-		c := new(etcdCluster)
+		c := &etcdCluster{dial: dial, nodeClient: "etcd3"}
 		for i := range peers {
 			err := r.spawn(ctx, "etcd", append([]string{
 				fmt.Sprintf("--name=s%d", i), "--data-dir=" + r.path("s%d", i),
@@ -70,12 +74,15 @@ func etcdWith(flags ...string) func(context.Context, *rig) (cluster, error) {
 				return nil, err
 			}
 		}
-		for _, e := range apis {
+		for i, e := range apis {
 			member, err := dial(e.listen)
 			if err != nil {
 				return nil, err
 			}
 			c.members = append(c.members, member)
+			if c.callers[i], err = dial(e.listen); err != nil {
+				return nil, err
+			}
 		}
 		if err := c.settle(ctx, r); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,22 @@ type experiment struct {
 	systems     []system
 	columns     []string
 	row         func(outcome) []string
+	// run, if set, takes the place of trial and row.
+	run func(context.Context, system, string) ([]string, error)
+	// prepare is a command to run first, if any.
+	prepare []string
+}
+
+// measure returns a system's row.
+func (e experiment) measure(ctx context.Context, s system, dir string) ([]string, error) {
+	if e.run != nil {
+		return e.run(ctx, s, dir)
+	}
+	out, err := e.trial.run(ctx, s, dir)
+	if err != nil {
+		return nil, err
+	}
+	return e.row(out), nil
 }
 
 const (
@@ -29,6 +46,9 @@ func experiments(rate float64, receivers int, unit time.Duration) []experiment {
 		fanOut(rate, receivers, unit),
 		faults("faults", "Leader faults, no link delay", trial{rate: rate, patience: 100 * time.Millisecond}, unit),
 		faults("regions", "Leader faults, three regions at 30/40/70 ms", trial{rate: rate, patience: 300 * time.Millisecond, slowLinks: true}, unit),
+		conditions(4 * unit),
+		fromNode(8 * unit),
+		gets(3 * unit),
 	}
 }
 

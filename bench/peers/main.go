@@ -26,11 +26,12 @@ var programs = map[string]struct{ module, pkg string }{
 }
 
 type options struct {
-	Experiments []string `default:"throughput,fanout,faults,regions" enum:"throughput,fanout,faults,regions" help:"Which tables to make."`
+	Experiments []string `default:"throughput,fanout,faults,regions,conditions,node,get" enum:"throughput,fanout,faults,regions,conditions,node,get" help:"Which tables to make."`
 	Systems     []string `default:"etcd,jetstream,gossipsub,tidewater" enum:"etcd,jetstream,gossipsub,tidewater" help:"Which systems to run."`
 	Rate        uint     `default:"4000" help:"Commands a second in the open loops."`
 	Receivers   uint     `default:"50" help:"Receivers in the fanout experiment."`
 	Stretch     float64  `default:"1" help:"Multiplies the length of every phase."`
+	Repeats     uint     `default:"1" help:"How often to run each system, in turn with the others."`
 	Dir         string   `default:"." type:"existingdir" help:"Where the servers keep their data for the length of a run. It must be on a real disk."`
 }
 
@@ -46,8 +47,8 @@ func main() {
 
 // Validate is called by the flag parser.
 func (o *options) Validate() error {
-	if o.Rate == 0 || o.Receivers == 0 || o.Stretch <= 0 {
-		return errors.New("--rate, --receivers and --stretch must be above 0")
+	if o.Rate == 0 || o.Receivers == 0 || o.Repeats == 0 || o.Stretch <= 0 {
+		return errors.New("--rate, --receivers, --repeats and --stretch must be above 0")
 	}
 	return nil
 }
@@ -68,21 +69,25 @@ func (o *options) run(ctx context.Context) (err error) {
 		if !slices.Contains(o.Experiments, e.name) {
 			continue
 		}
+		if e.prepare != nil {
+			if err := execute(ctx, e.prepare[0], e.prepare[1:]...); err != nil {
+				return err
+			}
+		}
 		rows := [][]string{append([]string{"system"}, e.columns...)}
-		for _, s := range e.systems {
+		for _, s := range slices.Repeat(e.systems, int(o.Repeats)) {
 			if family, _, _ := strings.Cut(strings.ToLower(s.name), ","); !slices.Contains(o.Systems, family) || ctx.Err() != nil {
 				continue
 			}
 			// Let no run pay for the one before it.
 			debug.FreeOSMemory()
 			syscall.Sync()
-			began, row := time.Now(), []string{"failed"}
-			if out, failure := e.trial.run(ctx, s, dir); failure != nil {
-				err = errors.Join(err, fmt.Errorf("%s, %s: %w", e.name, s.name, failure))
-			} else {
-				row = e.row(out)
+			began := time.Now()
+			row, failure := e.measure(ctx, s, dir)
+			if failure != nil {
+				row, err = []string{"failed"}, errors.Join(err, fmt.Errorf("%s, %s: %w", e.name, s.name, failure))
 			}
-			fmt.Fprintf(os.Stderr, "%s, %s (%.0f s): %s\n", e.name, s.name, time.Since(began).Seconds(), strings.Join(row, " "))
+			fmt.Fprintf(os.Stderr, "%s, %s (%.0f s): %s\n", e.name, s.name, time.Since(began).Seconds(), strings.Join(row, " | "))
 			rows = append(rows, append([]string{s.name}, row...))
 		}
 		fmt.Fprintf(&report, "\n%s\n\n%s", e.title, table(rows))

@@ -30,13 +30,15 @@ type tidewaterCluster struct {
 	receivers []*tidewater.Receiver
 	cores     [tidewaterCores]tidewaterv1connect.StatusServiceClient
 	won       [tidewaterCores]atomic.Uint64 // each core's ballots, when last asked
+	views     []tidewaterv1connect.LatestServiceClient
+	node      nodeTarget
 }
 
 func startTidewater(ctx context.Context, r *rig) (cluster, error) {
 	credentials := func(format string, args ...any) string { return r.path("credentials/"+format+".pem", args...) }
 	commands := [][]string{{"init", "--authority", r.dir}, {"issue", "--authority", r.dir, "client", "app"}, {"issue", "--authority", r.dir, "receiver"}}
-	for i := range r.receivers {
-		commands[2] = append(commands[2], fmt.Sprintf("depot-%d", i))
+	for i := range r.receivers + r.depots {
+		commands[2] = append(commands[2], depotName(i))
 	}
 	for i := range tidewaterCores {
 		commands[0] = append(commands[0], fmt.Sprintf("core-%d", i+1))
@@ -61,9 +63,11 @@ func startTidewater(ctx context.Context, r *rig) (cluster, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.cores[i], err = statusClient(credentials("app"), fmt.Sprintf("core-%d", i+1), e.listen); err != nil {
+		client, err := httpClient(credentials("app"), fmt.Sprintf("core-%d", i+1))
+		if err != nil {
 			return nil, err
 		}
+		c.cores[i] = tidewaterv1connect.NewStatusServiceClient(client, "https://"+e.listen)
 	}
 	if err := execute(ctx, r.program("tidewater"), "found", "--authority", r.dir, "--credentials", credentials("operator"), "--cores", strings.Join(addresses, ",")); err != nil {
 		return nil, err
@@ -73,7 +77,7 @@ func startTidewater(ctx context.Context, r *rig) (cluster, error) {
 		if err != nil {
 			return nil, err
 		}
-		receiver, err := tidewater.StartReceiver(ctx, tidewater.ReceiverConfig{Credentials: credentials("depot-%d", i), Seeds: addresses, Listen: e[0].listen, Advertise: e[0].public})
+		receiver, err := tidewater.StartReceiver(ctx, tidewater.ReceiverConfig{Credentials: credentials("%s", depotName(i)), Seeds: addresses, Listen: e[0].listen, Advertise: e[0].public})
 		if err != nil {
 			return nil, err
 		}
@@ -81,6 +85,9 @@ func startTidewater(ctx context.Context, r *rig) (cluster, error) {
 		c.receivers = append(c.receivers, receiver)
 	}
 	if err := retry(ctx, c.ready); err != nil {
+		return nil, err
+	}
+	if err := c.startDepots(ctx, r, strings.Join(addresses, ",")); err != nil {
 		return nil, err
 	}
 	var dialing errgroup.Group
@@ -95,9 +102,11 @@ func startTidewater(ctx context.Context, r *rig) (cluster, error) {
 	return c, dialing.Wait()
 }
 
-// statusClient calls a node as curl would: the credentials file holds the key,
+func depotName(i int) string { return fmt.Sprint("depot-", i) }
+
+// httpClient calls a node as curl would: the credentials file holds the key,
 // the certificate and the authority.
-func statusClient(credentials, name, address string) (tidewaterv1connect.StatusServiceClient, error) {
+func httpClient(credentials, name string) (*http.Client, error) {
 	pem, err := os.ReadFile(credentials)
 	if err != nil {
 		return nil, err
@@ -108,8 +117,7 @@ func statusClient(credentials, name, address string) (tidewaterv1connect.StatusS
 	}
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool(), ServerName: name}
 	config.RootCAs.AppendCertsFromPEM(pem)
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}
-	return tidewaterv1connect.NewStatusServiceClient(client, "https://"+address), nil
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}, nil
 }
 
 func (c *tidewaterCluster) status(ctx context.Context, core int) (*v1.NodeStatus, error) {

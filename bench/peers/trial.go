@@ -61,6 +61,7 @@ type system struct {
 // A trial is the work that each system gets, on a fresh cluster.
 type trial struct {
 	receivers int
+	depots    int           // Tidewater's receivers that are processes, and keep the routes
 	rate      float64       // of the open loop, in commands a second; 0 for none
 	readBack  bool          // the receivers start reading only after the load
 	slowLinks bool          // three regions, instead of no delay
