@@ -55,6 +55,8 @@ type cluster struct {
 	embeddedAt string
 	// wrongClock is the core whose clock is wrong, if any. One nemesis at a time uses it.
 	wrongClock string
+	// noViews is for drills that trim with no regard for them.
+	noViews bool
 	// forger is nil without liars.
 	forger *forger
 	// members is fixed once the cluster is made.
@@ -100,7 +102,7 @@ func foundCluster(ctx context.Context, dir string, flags clusterFlags, seed uint
 		append([]string{"issue", "--authority", dir, "receiver", embedded}, c.receivers...),
 	}
 	if c.Earlier == "" {
-		steps = append(steps, []string{"issue", "--authority", dir, "client", east, "--allow", eastKeys}, []string{"issue", "--authority", dir, "client", depot})
+		steps = append(steps, []string{"issue", "--authority", dir, "client", east, "--allow", eastKeys}, []string{"issue", "--authority", dir, "client", depot, "--publish", viewSnapshots})
 	}
 	for _, name := range c.cores {
 		steps = append(steps, []string{"format", "--credentials", c.credentials(name), "--data-dir", c.path(name, "data")})
@@ -184,7 +186,7 @@ func (c *cluster) firstProgram() program {
 
 // depots are none in a rolling upgrade.
 func (c *cluster) depots() []string {
-	if c.Earlier != "" {
+	if c.Earlier != "" || c.noViews {
 		return nil
 	}
 	return c.receivers[:min(3, len(c.receivers))]

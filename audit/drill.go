@@ -50,6 +50,7 @@ func (c *drillCommand) drill(ctx context.Context, dir string) error {
 		return err
 	}
 	defer cluster.close(cancel)
+	cluster.noViews = c.Drill != "cores"
 	cluster.start(cluster.nodes()...)
 	cluster.found(ctx, cluster.firstProgram())
 	w, err := newWorkload(ctx, loadFlags{Seed: c.Seed}, cluster.target())

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"syscall"
 
@@ -13,11 +14,24 @@ var receiverFaults = []fault{
 	{"cut off receivers", func(n *nemesis) { n.cutOff(n.some(n.receivers, 2*n.third()), bothWays) }},
 	{"pause receivers", func(n *nemesis) { n.pause(n.some(n.receivers, n.third())) }},
 	{"terminate receivers", func(n *nemesis) { n.restart(syscall.SIGTERM, n.some(n.receivers, n.third())) }},
+	{"lose views", (*nemesis).loseViews},
 	{"pause relays", func(n *nemesis) { n.pause(n.busiest()) }},
 	{"mute relays", func(n *nemesis) { n.cutOff(n.busiest(), between) }},
 	{"deafen relays", func(n *nemesis) {
 		n.cutOff(n.busiest(), func(relays, others []string) []link { return between(others, relays) })
 	}},
+}
+
+// loseViews has depots build theirs again, from a snapshot if the log is trimmed.
+func (n *nemesis) loseViews() {
+	if len(n.depots()) == 0 {
+		return
+	}
+	depots := n.some(n.depots(), len(n.depots())-1)
+	n.stop(syscall.SIGKILL, depots...)
+	n.each(depots, func(name string) error { return os.RemoveAll(viewDir(n.path(name, "data"))) })
+	n.hold(n.away(depots))
+	n.start(depots...)
 }
 
 // third is a third of the number of receivers.

@@ -9,8 +9,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
+	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/apps/gateway"
+	"tidewater.example/tidewater/internal/apps/latest"
 	"tidewater.example/tidewater/internal/base/vfs/faultfs"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
@@ -30,6 +34,7 @@ type nodeCommand struct {
 	Advertise   string            `required:""`
 	DataDir     string            `help:"A core's log, or a receiver's folder."`
 	SpoolBytes  int64             `help:"The most that a receiver's spool takes."`
+	SubmitAs    string            `help:"A client's credentials, with which a receiver takes submits, and keeps and publishes the hot keys."`
 	Zone        string            `help:"The name of the node's place."`
 	RetainAge   time.Duration     `help:"A core's retention."`
 	Via         map[string]string `help:"Addresses to dial in place of others."`
@@ -70,14 +75,9 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if credentials.Self().Role == identity.Receiver {
 		config.Node.DataDir = c.DataDir
 		go rotWhileAiling(ctx, c.DataDir)
-		server, err := receiver.Start(ctx, receiver.Config{
+		return c.runReceiver(ctx, receiver.Config{
 			Node: config.Node, Seeds: c.Cores, Policy: config.Gossip, Spool: relay.SpoolConfig{Dir: c.DataDir, Bytes: c.SpoolBytes},
 		})
-		if err != nil {
-			return err
-		}
-		<-ctx.Done()
-		return server.Close()
 	}
 	if c.SyncDelay > 0 {
 		disk := faultfs.NewDisk(c.DataDir)
@@ -91,6 +91,33 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = server.Close() }) // Wait has the error
 	return server.Wait()
 }
+
+func (c *nodeCommand) runReceiver(ctx context.Context, config receiver.Config) (err error) {
+	var view *latest.Server
+	if c.SubmitAs != "" {
+		view, err = latest.New(latest.Config{
+			Prefixes: []string{hotKeys}, Dir: viewDir(c.DataDir), Application: latest.Name,
+			Credentials: c.SubmitAs, PublishEvery: time.Second, Logger: config.Node.Logger,
+		})
+		if err != nil {
+			return err
+		}
+		submits := gateway.New(c.SubmitAs)
+		defer submits.Close()
+		config.Services = []receiver.Service{submits, view}
+	}
+	server, err := tidewater.StartReceiver(ctx, tidewater.ReceiverConfig{Credentials: c.Credentials}, func(to *receiver.Config) { *to = config })
+	if err != nil {
+		return err
+	}
+	if view != nil {
+		view.Run(ctx, server)
+	}
+	<-ctx.Done()
+	return server.Close()
+}
+
+func viewDir(dataDir string) string { return filepath.Join(dataDir, latest.Name) }
 
 // detour is the real network, with some addresses reached through others.
 type detour struct {

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path"
 	"sync"
@@ -17,8 +18,13 @@ import (
 const (
 	// The depots keep the latest commands under hotKeys, and submit for their callers as the client depot.
 	hotKeys, depot         = "hot/", "depot"
+	viewSnapshots          = "latest"
 	regions, keysPerRegion = 2, 3
 )
+
+var reasonsInGo = map[tidewater.RejectReason]history.Reason{
+	tidewater.RejectedChanged: history.Changed, tidewater.RejectedTooOld: history.TooOld, tidewater.RejectedOtherHistory: history.OtherHistory,
+}
 
 // lookup is an answer of a depot's view, with its whole position.
 type lookup struct {
@@ -212,6 +218,20 @@ func (w *workload) lookUp(random *rand.Rand, node string, keys []string, local b
 		w.trouble("%s gave a current answer at %+v, which a restore has undone", node, at)
 	}
 	return l
+}
+
+// viewsCanStartAt returns an index before which a trim leaves a new view its way in. It may be 0.
+func (w *workload) viewsCanStartAt(core string) uint64 {
+	if len(w.depots) == 0 {
+		return math.MaxUint64
+	}
+	var newest struct {
+		Snapshot struct {
+			Index uint64 `json:",string"`
+		}
+	}
+	w.api.call(w.offering, time.Second, core, "SubscribeService/NewestSnapshot", map[string]string{"application": viewSnapshots}, &newest)
+	return newest.Snapshot.Index
 }
 
 // mustServeLatest waits until a depot's view has answered a few calls.

@@ -175,11 +175,11 @@ func (w *workload) resend(core string, old history.Attempt) history.Outcome {
 	return w.post(core, 500*time.Millisecond, old.Name, command{old.Command, old.Content.Size})
 }
 
-// trim deletes up to what all lock holders have applied, which other readers and
-// cores may still need.
+// trim deletes up to what all lock holders have applied, and the views have published. Other readers and
+// cores may still need that.
 func (w *workload) trim(random *rand.Rand) {
 	for sleep(w.offering, time.Second+upTo(random, 6*time.Second)) {
-		before := w.applied()
+		before := min(w.applied(), w.viewsCanStartAt(pick(random, w.cores)))
 		before -= min(before, 1<<random.IntN(14))
 		trim := history.Trim{Before: before, Call: now(), Guarded: random.IntN(2) == 0}
 		w.write(func(h *history.History) { h.Trims = append(h.Trims, trim) })
