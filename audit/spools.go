@@ -2,7 +2,11 @@ package main
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -17,6 +21,9 @@ func (n *nemesis) rotSpools() {
 	gone := n.some(n.receivers, n.third())
 	rest := n.some(without(n.receivers, gone), len(n.receivers)-len(gone))
 	n.stop(syscall.SIGKILL, gone...)
+	if !slices.ContainsFunc(n.receivers, func(name string) bool { return len(spoolFiles(n.path(name, "data"))) > 0 }) {
+		n.load.trouble("no receiver has a spool's file to rot")
+	}
 	n.ail(rotting, rest...)
 	for range 4 { // long enough for what they miss to leave their neighbors' memory
 		n.hold(n.away(gone))
@@ -24,50 +31,44 @@ func (n *nemesis) rotSpools() {
 	n.start(gone...)
 	n.hold(history.Fault{Excused: gone})
 	n.ail(healthy, rest...)
+	n.restart(syscall.SIGKILL, rest[:1]) // so that it loads what has rotted
 }
 
-// rotWhileAiling damages this process's files that have no name, as those of a spool have none.
+// rotWhileAiling damages the files of this process's spool.
 func rotWhileAiling(ctx context.Context, dataDir string) {
 	for sleep(ctx, 100*time.Millisecond) {
 		if !(ailingDisk{dataDir: dataDir}).has(rotting) {
 			continue
 		}
-		for fd := range 512 {
-			if sizeIfNameless(fd) == 0 {
-				continue
-			}
-			if own, err := syscall.Dup(fd); err == nil { // a copy stays the same file, whatever the spool closes
-				rot(own)
-				_ = syscall.Close(own)
+		for _, name := range spoolFiles(dataDir) {
+			if file, err := os.OpenFile(name, os.O_RDWR, 0); err == nil { // the spool may have deleted it
+				rot(file)
+				_ = file.Close()
 			}
 		}
 	}
 }
 
-// sizeIfNameless is 0 for any other descriptor.
-func sizeIfNameless(fd int) int64 {
-	var info syscall.Stat_t
-	if syscall.Fstat(fd, &info) != nil || info.Mode&syscall.S_IFMT != syscall.S_IFREG || info.Nlink > 0 {
-		return 0
-	}
-	return info.Size
+func spoolFiles(dataDir string) []string {
+	names, _ := filepath.Glob(filepath.Join(dataDir, "spool", "*.spool")) // the pattern is good
+	return names
 }
 
 // rot ignores errors, which only leave a file whole.
-func rot(fd int) {
-	size := sizeIfNameless(fd)
+func rot(file *os.File) {
+	size, _ := file.Seek(0, io.SeekEnd)
 	if size == 0 {
 		return
 	}
 	at, stretch := rand.Int64N(size), make([]byte, 1+rand.IntN(4096))
 	switch choice := rand.IntN(20); {
 	case choice == 0:
-		_ = syscall.Ftruncate(fd, at)
+		_ = file.Truncate(at)
 	case choice < 10:
-		_, _ = syscall.Pread(fd, stretch, rand.Int64N(size))
-		_, _ = syscall.Pwrite(fd, stretch, at)
+		_, _ = file.ReadAt(stretch, rand.Int64N(size))
+		_, _ = file.WriteAt(stretch, at)
 	default:
-		_, _ = syscall.Pread(fd, stretch[:1], at)
-		_, _ = syscall.Pwrite(fd, []byte{stretch[0] ^ 1<<rand.IntN(8)}, at)
+		_, _ = file.ReadAt(stretch[:1], at)
+		_, _ = file.WriteAt([]byte{stretch[0] ^ 1<<rand.IntN(8)}, at)
 	}
 }
