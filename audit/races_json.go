@@ -31,6 +31,8 @@ type jsonRacer struct {
 	next    history.Name
 	session string
 	turn    uint64
+	// lastRejected is the last number that it knows a loser to have used.
+	lastRejected uint64
 }
 
 // sent is a change under its name.
@@ -76,9 +78,9 @@ func (r *jsonRacer) takeName() bool {
 }
 
 // open takes the session over, as after a crash. Its last number must be one of some.
-func (r *jsonRacer) open(lastSeqs ...uint64) {
+func (r *jsonRacer) open(lastSeqs ...uint64) (lastRejected uint64) {
 	var opened struct {
-		Client, Turn, LastSeq uint64 `json:",string"`
+		Client, Turn, LastSeq, LastRejected uint64 `json:",string"`
 	}
 	for tries := 0; sleep(r.ctx, 30*time.Millisecond); tries++ {
 		prepared, request := map[string]any{}, map[string]any{"session": r.session, "client": fmt.Sprint(r.next.Client)}
@@ -90,14 +92,19 @@ func (r *jsonRacer) open(lastSeqs ...uint64) {
 		if !slices.Contains(lastSeqs, opened.LastSeq) || r.next.Client != 0 && opened.Client != r.next.Client {
 			r.trouble("%s opened the session of client %d as %+v, and its last number must be one of %d", node, r.next.Client, opened, lastSeqs)
 		}
+		if opened.LastSeq < r.next.Seq && opened.LastRejected != r.lastRejected {
+			r.trouble("%s opened the session of client %d as %+v, and its last loser ended at %d", node, r.next.Client, opened, r.lastRejected)
+		}
 		r.next.Client, r.turn = opened.Client, opened.Turn
-		return
+		break
 	}
+	return opened.LastRejected
 }
 
 // postUntilJudged sends a change to one or two nodes at once, and again until its numbers are used.
 // It gives up if the client is forgotten. Some first tries are too short for an answer.
 func (r *jsonRacer) postUntilJudged(s sent) bool {
+	last := s.name.Seq + uint64(len(s.commands)) - 1
 	for tries := 0; r.ctx.Err() == nil; tries++ {
 		ends := make([]history.Outcome, 1+r.random.IntN(2))
 		var all sync.WaitGroup
@@ -110,12 +117,20 @@ func (r *jsonRacer) postUntilJudged(s sent) bool {
 		}
 		all.Wait()
 		switch {
-		case slices.Contains(ends, history.Committed), slices.Contains(ends, history.Rejected), slices.Contains(ends, history.Expired):
+		case slices.Contains(ends, history.Committed):
+			return true
+		case slices.Contains(ends, history.Rejected):
+			r.lastRejected = last
+			return true
+		case slices.Contains(ends, history.Expired) && r.naming == inSession:
+			r.lastRejected = r.open(last)
+			return true
+		case slices.Contains(ends, history.Expired):
 			return true
 		case slices.Contains(ends, history.Forgotten):
 			return false
 		case r.naming == inSession && r.random.IntN(4) == 0:
-			r.open(s.name.Seq-1, s.name.Seq-1+uint64(len(s.commands)))
+			r.open(s.name.Seq-1, last)
 		}
 		sleep(r.ctx, 30*time.Millisecond)
 	}
