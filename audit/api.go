@@ -60,9 +60,24 @@ type nodeStatus struct {
 	WaitingFor    string
 	LastIndex     uint64 `json:",string"`
 	Epoch         uint64 `json:",string"`
-	SnapshotIndex uint64 `json:",string"`
-	Agreement     struct{ Leading, Voting bool }
-	Neighbors     []struct{ LanesOut []int }
+	SnapshotLines []struct {
+		Application string
+		Snapshots   []struct {
+			Index uint64 `json:",string"`
+		}
+	}
+	Agreement struct{ Leading, Voting bool }
+	Neighbors []struct{ LanesOut []int }
+}
+
+// newestSnapshot returns the index of an application's, or 0.
+func (s nodeStatus) newestSnapshot(application string) uint64 {
+	for _, line := range s.SnapshotLines {
+		if line.Application == application && len(line.Snapshots) > 0 {
+			return line.Snapshots[0].Index
+		}
+	}
+	return 0
 }
 
 // noAnswer is the code of a call that got none.

@@ -145,11 +145,11 @@ func (d *archiveDrill) catchUp() {
 	next := uint64(1)
 	for lines := json.NewDecoder(bytes.NewReader(out)); err == nil && lines.More(); next++ {
 		var line struct {
-			tidewater.Command
+			jsonLine
 			LeaseMicros int64 `json:"lease_time_us"`
 		}
 		err = lines.Decode(&line)
-		c := line.Command
+		c := line.command()
 		c.LeaseTime = time.UnixMicro(line.LeaseMicros).UTC()
 		c.Format = int(stream.Latest) // An export does not print it, and a new cluster has no other.
 		if next > uint64(len(d.exported)) {

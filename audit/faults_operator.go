@@ -120,7 +120,7 @@ func (n *nemesis) backUp() {
 	n.load.eventually("a backup", func() error {
 		cores = append(cores[1:], cores[0])
 		status := n.load.api.status(n.load.ctx, cores[0])
-		b := history.Backup{Core: cores[0], Owed: status.LastIndex, Snapshot: status.SnapshotIndex, From: now()}
+		b := history.Backup{Core: cores[0], Owed: status.LastIndex, Snapshot: status.newestSnapshot(""), From: now()}
 		n.note(os.RemoveAll(n.backupDir()))
 		out, err := n.program.run(n.load.ctx, "backup", "--data-dir", n.path(b.Core, "data"), "--to", n.backupDir())
 		if err != nil {

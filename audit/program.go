@@ -74,11 +74,12 @@ func (w *workload) submitLines(random *rand.Rand) {
 // jsonLine is a command as tail and export print it, with its key as text.
 type jsonLine struct {
 	tidewater.Command
-	Key string
+	Key      string
+	GroupEnd uint64 `json:"group_end"`
 }
 
 func (l jsonLine) command() tidewater.Command {
-	l.Command.Key = []byte(l.Key)
+	l.Command.Key, l.Command.GroupEnd = []byte(l.Key), l.GroupEnd
 	return l.Command
 }
 

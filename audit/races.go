@@ -225,13 +225,7 @@ func (w *workload) viewsCanStartAt(core string) uint64 {
 	if len(w.depots) == 0 {
 		return math.MaxUint64
 	}
-	var newest struct {
-		Snapshot struct {
-			Index uint64 `json:",string"`
-		}
-	}
-	w.api.call(w.offering, time.Second, core, "SubscribeService/NewestSnapshot", map[string]string{"application": viewSnapshots}, &newest)
-	return newest.Snapshot.Index
+	return w.api.status(w.offering, core).newestSnapshot(viewSnapshots)
 }
 
 // mustServeLatest waits until a depot's view has answered a few calls.

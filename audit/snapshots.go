@@ -212,7 +212,7 @@ func (w *workload) takeCensus() {
 		if status.WaitingFor != "" {
 			return
 		}
-		census.Newest = max(census.Newest, status.SnapshotIndex)
+		census.Newest = max(census.Newest, status.newestSnapshot(""))
 	}
 	w.write(func(h *history.History) { h.Censuses = append(h.Censuses, census) })
 }
