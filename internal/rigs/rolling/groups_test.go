@@ -108,10 +108,11 @@ func (c *cluster) startRace() *race {
 }
 
 func (c *cluster) positionAfter(index uint64) tidewater.Position {
-	var command tidewater.Command
+	var at tidewater.Position
 	line := c.succeeds(c.older, "tail", "--dir", c.Dir, "--json", "--from", fmt.Sprint(index), "--count", "1")
-	c.must(json.Unmarshal([]byte(line), &command))
-	return command.Next()
+	c.must(json.Unmarshal([]byte(line), &at))
+	at.Index++
+	return at
 }
 
 // rollWithServices gives a depot the flags that only the newer program knows.
@@ -119,8 +120,17 @@ func (r *race) rollWithServices(program string, node int) {
 	n := &r.Nodes[node]
 	if i := slices.Index(n.Argv, "--latest"); i > 0 {
 		n.Argv = n.Argv[:i]
+		r.restart(node, program)
+		r.await(func() []string { // The view is a worker, and is missed until then.
+			if _, stderr, err := r.run(program, "retire", "--dir", r.Dir, n.Name+"/latest"); err != nil {
+				return []string{stderr}
+			}
+			return nil
+		})
+		r.awaitHealth()
+		return
 	}
-	if n.Role == identity.Receiver && program == r.newer {
+	if n.Role == identity.Receiver {
 		n.Argv = append(n.Argv, "--latest", routes, "--submit-as", r.credentials(devcluster.Client))
 	}
 	r.roll(program, node)
