@@ -55,7 +55,7 @@ func audit(t *testing.T, run runCommand) {
 	if report.Won == 0 || report.Rejections[history.Changed] == 0 || report.Gaps == 0 || report.RegionOps == 0 || report.PagedGroups == 0 {
 		t.Error("the run tried no race")
 	}
-	if len(records) > 1 && history.Check(records[1], false).Rejections[history.OtherHistory] == 0 {
+	if len(records) > 1 && history.Check(records[1], false).UndoneLosers == 0 {
 		t.Error("the run tried no condition on an undone position")
 	}
 

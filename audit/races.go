@@ -50,7 +50,8 @@ type racer struct {
 	// nameless says that the record may have to know its commands by their bytes, so that none may be empty.
 	nameless bool
 	// last is what it has read last, if anything.
-	last *lookup
+	last  *lookup
+	draws int
 }
 
 func (w *workload) startRacers() {
@@ -80,15 +81,19 @@ func (r *racer) someKeys() []string {
 	return shuffled(r.random, keys)[:1+r.random.IntN(keysPerRegion)]
 }
 
-// draw mostly reads, and stands on that. If the read fails, it stands on the one before.
+// draw mostly reads, and stands on that. Now and then, or if the read fails, it stands on the one before.
 func (r *racer) draw() change {
 	c, keys := change{sender: r.sender}, r.someKeys()
-	switch way := r.random.IntN(10); {
+	way := r.random.IntN(10)
+	if r.draws++; r.draws == 1 && r.last != nil {
+		way = 2
+	}
+	switch {
 	case way == 0:
 		c.plain, keys = true, keys[:1]
 	case way == 1:
 	default:
-		if way > 2 && (r.last == nil || !r.last.Undone || r.random.IntN(2) == 0) {
+		if way > 2 {
 			if l := r.lookUp(r.random, pick(r.random, r.depots), keys, r.random.IntN(5) == 0); l != nil {
 				r.last = l
 			}
@@ -115,6 +120,13 @@ func (r *racer) draw() change {
 
 // endChange records an attempt at a change, from what it was told of the first command.
 func (w *workload) endChange(c change, first history.Attempt) {
+	switch {
+	case first.Rejection.Reason == history.Changed:
+		w.losses.Add(1)
+	case first.Outcome == history.Committed && c.since != nil && len(c.commands) > 1:
+		w.wins.Add(1)
+		w.lastWin.Store(first.Index)
+	}
 	for i := len(c.commands) - 1; i >= 0; i-- { // so that the highest index is never within a group
 		a, command := first, c.commands[i]
 		a.Command, a.Key, a.Content = c.Commands[i], command.Key, labelled(c.sender, command.Key, command.Data)
@@ -226,6 +238,23 @@ func (w *workload) viewsCanStartAt(core string) uint64 {
 		return math.MaxUint64
 	}
 	return w.api.status(w.offering, core).newestSnapshot(viewSnapshots)
+}
+
+// awaitRaces lets racers win and lose in a cluster that is whole. Then each node is asked for a page too small for a group.
+func (w *workload) awaitRaces() {
+	const enough = 10
+	wins, losses := w.wins.Load()+enough, w.losses.Load()+enough
+	w.eventually("the last races", func() error {
+		if w.wins.Load() < wins || w.losses.Load() < losses {
+			return fmt.Errorf("%d of %d wins, and %d of %d losses", w.wins.Load(), wins, w.losses.Load(), losses)
+		}
+		return nil
+	})
+	group := w.lastWin.Load()
+	w.awaitFollowers(w.epoch.Load(), group)
+	for _, node := range w.nodes() {
+		w.readPageAt(node, group, 1)
+	}
 }
 
 // mustServeLatest waits until a depot's view has answered a few calls.

@@ -88,6 +88,8 @@ type workload struct {
 	// lastLookup is a view's latest answer, and undoneLookup one that the record's restore has undone, if any.
 	lastLookup   atomic.Pointer[lookup]
 	undoneLookup *lookup
+	// wins counts the answers to conditional groups of several that won, and lastWin is the index of a recent one.
+	wins, losses, lastWin atomic.Uint64
 	// last is the index at which readers stop, or 0 while there is none.
 	last atomic.Uint64
 
@@ -302,6 +304,9 @@ func (w *workload) finish(lastFault func()) {
 	defer w.api.client.CloseIdleConnections()
 	defer w.streams.client.CloseIdleConnections()
 	defer w.cancel()
+	if len(w.depots) > 0 {
+		w.awaitRaces()
+	}
 	w.stopLoad()
 	w.within("the writers' last commands", w.writers.Wait)
 	lastFault()

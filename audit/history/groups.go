@@ -110,6 +110,9 @@ func (c *checker) checkGroups() {
 			c.breach(TrueLoser, "%v had no condition, and was rejected at %s", a.Name, clock(a.Return))
 		case cmd.group.Commands[0] == a.Command:
 			c.Rejections[a.Rejection.Reason]++
+			if cmd.group.Since.Undone {
+				c.UndoneLosers++
+			}
 			c.checkLoser(a, cmd)
 		}
 	}

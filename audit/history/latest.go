@@ -46,6 +46,9 @@ func (c *checker) checkLookups() {
 				found++
 			}
 			want := c.order[c.latestBefore(key, l.Next)]
+			if want.LeaseStamp == 0 { // Its first reader was not told.
+				got.LeaseStamp = 0
+			}
 			if got.At = want.At; got != want {
 				c.breach(TrueLatest, "%s gave %+v for %q before index %d at %s, in place of %+v", l.Node, got, key, l.Next, clock(l.Return), want)
 			}

@@ -76,8 +76,9 @@ type Report struct {
 	// Selected and Skipped count commands for readers of some keys, and Forbidden the refusals of a key.
 	Selected, Skipped, Forbidden int
 	// Won counts the conditions that held, Rejections the answers to others, and Gaps the numbers that readers saw losers skip.
-	Won, Gaps  int
-	Rejections map[Reason]int
+	// UndoneLosers counts the rejections of a position that a restore had undone.
+	Won, Gaps, UndoneLosers int
+	Rejections              map[Reason]int
 	// Gets counts Lookups, RegionOps what Porcupine has ordered, and PagedGroups the pages that ended just with a group.
 	Gets, RegionOps, PagedGroups int
 	// Unreleased counts the leases that were granted, and not seen to be released.
