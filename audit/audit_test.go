@@ -52,12 +52,7 @@ func audit(t *testing.T, run runCommand) {
 		t.Error("the run tried no filter, or no forbidden key")
 	}
 
-	if report.Won == 0 || report.Rejections[history.Changed] == 0 || report.Gaps == 0 || report.RegionOps == 0 || report.PagedGroups == 0 {
-		t.Error("the run tried no race")
-	}
-	if len(records) > 1 && history.Check(records[1], false).UndoneLosers == 0 {
-		t.Error("the run tried no condition on an undone position")
-	}
+	mustHaveRaced(t, records)
 
 	// The same record, with one delivery changed, must fail.
 	for _, r := range h.Readings {
@@ -68,6 +63,16 @@ func audit(t *testing.T, run runCommand) {
 	}
 	if len(history.Check(h, false).Broken) == 0 {
 		t.Error("a doctored record passed")
+	}
+}
+
+func mustHaveRaced(t *testing.T, records []*history.History) {
+	t.Helper()
+	for i, h := range records {
+		r := history.Check(h, false)
+		if r.Won == 0 || r.Rejections[history.Changed] == 0 || r.Gaps == 0 || r.RegionOps == 0 || r.PagedGroups == 0 || i > 0 && r.UndoneLosers == 0 {
+			t.Errorf("record %d left a promise of groups untried", i+1)
+		}
 	}
 }
 

@@ -88,10 +88,10 @@ func (r *racer) draw() change {
 	if r.draws++; r.draws == 1 && r.last != nil {
 		way = 2
 	}
-	switch {
-	case way == 0:
+	switch way {
+	case 0:
 		c.plain, keys = true, keys[:1]
-	case way == 1:
+	case 1:
 	default:
 		if way > 2 {
 			if l := r.lookUp(r.random, pick(r.random, r.depots), keys, r.random.IntN(5) == 0); l != nil {

@@ -121,7 +121,7 @@ func (c *checker) checkRegions() {
 				start.values[key], indexes = c.latestBefore(key, c.Kept+1), append(indexes, changes...)
 			}
 		}
-		all := append(ops[name], c.writesAt(indexes)...)
+		all := slices.Concat(ops[name], c.writesAt(indexes))
 		model := porcupine.Model{
 			Init:  func() any { return start },
 			Step:  func(state, op, _ any) (bool, any) { return state.(region).step(op.(regionOp)) },
