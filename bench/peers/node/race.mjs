@@ -104,6 +104,7 @@ const stores = {
 /** @type {Work} */
 const work = JSON.parse(process.argv[2]);
 const store = await stores[work.target.client](work.target);
+await Promise.all(Array.from({ length: work.callers }, () => store.get(work.prefix))); // which opens the connections
 const began = process.hrtime.bigint();
 const now = () => Number(process.hrtime.bigint() - began);
 /** @type {Call[]} */
