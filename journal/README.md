@@ -35,7 +35,11 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | A wait for a processor is no thin line | [5300](decisions/5300-a-shortage-of-time-must-not-feed-itself.md) | current |
 | Large commands are spaced before their commit | [5400](decisions/5400-spacing-large-commands.md) | current |
 | Receivers carry tunnels to the cores | [5700](decisions/5700-tunnels-to-the-cores.md) | current |
+| A depot keeps what has arrived | [7200](decisions/7200-a-depot-keeps-what-has-arrived.md) | current; it changes [181](decisions/0181-a-spool-that-nothing-rests-on.md) |
 | **Clients and workers** | | |
+| The cores judge groups and conditions | [7100](decisions/7100-cores-judge-groups-and-conditions.md), [7101](decisions/7101-what-the-memory-of-keys-costs.md), [7150](decisions/7150-groups-on-the-way-to-the-sequencer.md), [7201](decisions/7201-readers-and-groups.md) | current |
+| A receiver keeps the latest command of each key | [7250](decisions/7250-the-latest-command-of-a-key.md) | current |
+| A receiver submits for its applications | [7300](decisions/7300-a-receiver-submits.md), [7301](decisions/7301-a-receiver-carries.md) | current |
 | A client keeps few links | [5800](decisions/5800-links-follow-what-a-client-sends.md) | current |
 | Named sessions | [920](decisions/0920-named-sessions.md) | current |
 | `await` counts the workers that it sees | [1300](decisions/1300-await-counts-all.md) | superseded by [4100](decisions/4100-workers-are-declared.md) |
