@@ -52,6 +52,8 @@ func audit(t *testing.T, run runCommand) {
 		t.Error("the run tried no filter, or no forbidden key")
 	}
 
+	mustHaveRaced(t, records)
+
 	// The same record, with one delivery changed, must fail.
 	for _, r := range h.Readings {
 		if len(r.Deliveries) > 0 {
@@ -61,6 +63,16 @@ func audit(t *testing.T, run runCommand) {
 	}
 	if len(history.Check(h, false).Broken) == 0 {
 		t.Error("a doctored record passed")
+	}
+}
+
+func mustHaveRaced(t *testing.T, records []*history.History) {
+	t.Helper()
+	for i, h := range records {
+		r := history.Check(h, false)
+		if r.Won == 0 || r.Rejections[history.Changed] == 0 || r.Gaps == 0 || r.RegionOps == 0 || r.PagedGroups == 0 || i > 0 && r.UndoneLosers == 0 {
+			t.Errorf("record %d left a promise of groups untried", i+1)
+		}
 	}
 }
 
