@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 )
 
@@ -50,11 +52,17 @@ func (c *etcdCluster) get(ctx context.Context, caller int, key string) (reading,
 
 func (c *etcdCluster) swap(ctx context.Context, caller int, key string, value []byte, since reading) (uint64, error) {
 	unchanged := etcd.Compare(etcd.ModRevision(key), "=", int64(since.position))
-	reply, err := c.callers[caller%etcdMembers].Txn(ctx).If(unchanged).Then(etcd.OpPut(key, string(value))).Commit()
-	if err != nil || !reply.Succeeded {
-		return 0, err
+	for {
+		reply, err := c.callers[caller%etcdMembers].Txn(ctx).If(unchanged).Then(etcd.OpPut(key, string(value))).Commit()
+		switch {
+		case errors.Is(err, rpctypes.ErrTooManyRequests): // A member that is behind has proposed nothing.
+			sleep(ctx, 10*time.Millisecond)
+		case err != nil || !reply.Succeeded:
+			return 0, err
+		default:
+			return uint64(reply.Header.Revision), nil
+		}
 	}
-	return uint64(reply.Header.Revision), nil
 }
 
 func (c *etcdCluster) follow(ctx context.Context, each func(string, reading)) error {

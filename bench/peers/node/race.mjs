@@ -3,6 +3,7 @@ import { randomFillSync } from "node:crypto";
 import { readFileSync } from "node:fs";
 import * as http from "node:http";
 import * as https from "node:https";
+import { createSecureContext } from "node:tls";
 
 /**
  * @typedef {{client: "tidewater" | "etcd3" | "etcd-json", urls: string[], credentials: string}} Target
@@ -40,7 +41,8 @@ const decode = (base64) => (base64 === undefined ? undefined : Buffer.from(base6
 const stores = {
   async tidewater({ urls, credentials }) {
     const pem = readFileSync(credentials);
-    const agent = new https.Agent({ cert: pem, key: pem, ca: pem, servername: "node.tidewater.internal", keepAlive: true });
+    const secureContext = createSecureContext({ cert: pem, key: pem, ca: pem }); // An agent would copy these at each call.
+    const agent = new https.Agent({ secureContext, servername: "node.tidewater.internal", keepAlive: true });
     const post = poster(https.request, agent, urls[0]);
     return {
       async get(key) {
