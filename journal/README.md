@@ -34,6 +34,8 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | Hubs emerge from what nodes measure | [4350](decisions/4350-a-hub-that-cannot-collapse.md), [4640](decisions/4640-hubs-only-where-there-are-firewalls.md) | current |
 | A wait for a processor is no thin line | [5300](decisions/5300-a-shortage-of-time-must-not-feed-itself.md) | current |
 | Large commands are spaced before their commit | [5400](decisions/5400-spacing-large-commands.md) | current |
+| Gossip rests while there are no commands | [7400](decisions/7400-gossip-rests-while-there-are-no-commands.md) | current |
+| Hosts that stall pull, and hubs that stall give way | [7402](decisions/7402-hosts-that-stall-pull-and-hubs-that-stall-give-way.md) | current |
 | Receivers carry tunnels to the cores | [5700](decisions/5700-tunnels-to-the-cores.md) | current |
 | A depot keeps what has arrived | [7200](decisions/7200-a-depot-keeps-what-has-arrived.md) | current; it changes [181](decisions/0181-a-spool-that-nothing-rests-on.md) |
 | **Clients and workers** | | |

@@ -3,10 +3,13 @@ package fleet_test
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/lab/scenario"
@@ -213,8 +216,40 @@ func TestAHerdOnNearlyFullLinesIsOnTime(t *testing.T) {
 	s.Seed, s.Events[0].At, s.Load.Sizes[0].Bytes = 44, 0, 144
 	options := onSharedHosts(s, 2.2)
 	expectOnTime(t, s, options)
-	s.Seed = 56
-	allowLate(t, "Uplinks that suddenly narrow make other receivers late", s, options, 2600)
+
+	// Half of the seeds are late, so one seed says little. The bounds are what these seeds gave at daa1a262.
+	const firstSeed, longMs, mostLong, longestMs = 40, 2600, 4, 4600
+	results := make([]*fleet.Result, mostSeeds)
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range results {
+		drawn, lenient := *s, options
+		drawn.Seed, lenient.LateUntil = firstSeed+int64(i), time.Hour
+		runs.Go(func() (err error) {
+			results[i], err = fleet.Run(&drawn, lenient)
+			return err
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	var late error
+	var longWaits []float64
+	for i, r := range results {
+		if len(r.Violations) > 0 || r.Delivery.Max > longestMs {
+			t.Errorf("with seed %d, it is worse than is known: %v", firstSeed+i, r)
+		}
+		if r.Delivery.Max > longMs {
+			longWaits = append(longWaits, r.Delivery.Max)
+		}
+		if r.LatePairs > 0 {
+			late = errors.Join(late, fmt.Errorf("with seed %d, a delivery took %.0f ms", firstSeed+i, r.Delivery.Max))
+		}
+	}
+	if len(longWaits) > mostLong {
+		t.Errorf("more runs than is known have long waits: %.0f ms", longWaits)
+	}
+	knownbug.Always(t, "Uplinks that suddenly narrow make other receivers late", late)
 }
 
 // With 2.2 processors for each host, the worst wait is 0.7 s.
