@@ -60,5 +60,5 @@ The log then had exactly the 2,300 commands that were acknowledged, each at its 
 ## Left
 
 - A caller that reaches receivers with 16 different files has 16 shares of the table of sessions, which is all of it.
-- A command of over 256 KiB without an id, or a condition on a position past the end, holds up the others in the shared pipeline.
+- A command of over 256 KiB without an id, or a condition on a position past the end, held up the others in the shared pipeline, until 7660.
 - After a restore, the commands without an id that are then under way, or else the first, end unknown. The next has a new client.

@@ -30,8 +30,9 @@ const (
 )
 
 // forward makes a call at a core on behalf of its caller, and again until a core has settled it. The call must be safe to repeat.
-func forward[In, Out any](ctx context.Context, s *Server, request *connect.Request[In]) (*connect.Response[Out], error) {
-	u, err := s.enter()
+func forward[In, Out any](ctx context.Context, s *Server, request *connect.Request[In], keys ...string) (*connect.Response[Out], error) {
+	bytes := proto.Size(any(request.Msg).(proto.Message))
+	u, err := s.enter(bytes, keys)
 	if err != nil {
 		return nil, refusal(err)
 	}
@@ -40,7 +41,7 @@ func forward[In, Out any](ctx context.Context, s *Server, request *connect.Reque
 	defer cancel()
 	trying, settled := context.WithCancel(ctx)
 	defer settled()
-	errand := u.Begin(proto.Size(any(request.Msg).(proto.Message)))
+	client, errand := s.httpOf(u), u.Begin(bytes)
 	var all attempts[Out]
 	var running sync.WaitGroup
 	var gaveUp error
@@ -55,7 +56,7 @@ func forward[In, Out any](ctx context.Context, s *Server, request *connect.Reque
 			ctx, giveUp := context.WithCancel(ctx)
 			defer giveUp()
 			defer context.AfterFunc(stay, func() { time.AfterFunc(lastWord, giveUp) })()
-			response, err := attempt[In, Out](ctx, u.http, core, request)
+			response, err := attempt[In, Out](ctx, client, core, request)
 			switch final := all.note(request.Spec().Procedure, core, response, err); {
 			case err == nil:
 				cancel()

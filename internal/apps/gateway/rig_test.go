@@ -113,6 +113,9 @@ type cluster struct {
 	cores     []*core.Core
 	lines     []*line
 	addresses []string
+	disks     []*faultfs.Memory
+	// apart is the round trip between two cores.
+	apart time.Duration
 }
 
 func check(t *testing.T, err error) {
@@ -122,8 +125,10 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func start(t *testing.T) *cluster {
-	c := &cluster{Cluster: identitytest.New(t, 3), t: t, addresses: []string{"127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"}}
+func start(t *testing.T) *cluster { return startApart(t, 0) }
+
+func startApart(t *testing.T, apart time.Duration) *cluster {
+	c := &cluster{Cluster: identitytest.New(t, 3), t: t, apart: apart, addresses: []string{"127.0.0.1:7401", "127.0.0.1:7402", "127.0.0.1:7403"}}
 	c.begin()
 	return c
 }
@@ -134,9 +139,12 @@ func (c *cluster) begin() {
 	for _, running := range c.cores {
 		check(t, running.Close())
 	}
-	c.cores, c.lines = nil, nil
+	c.cores, c.lines, c.disks = nil, nil, nil
 	for i, address := range c.addresses {
 		l := c.line()
+		if c.apart > 0 {
+			l.Network = &slow{Network: l.Network, delay: c.apart}
+		}
 		disk := faultfs.NewMemory(rand.New(rand.NewPCG(1, uint64(i))))
 		config := core.Config{
 			Node: node.Config{Credentials: c.Core(i), Network: l, Listen: address, DataDir: t.TempDir()}, Cores: c.addresses,
@@ -146,7 +154,7 @@ func (c *cluster) begin() {
 		running, err := core.Start(t.Context(), config)
 		check(t, err)
 		t.Cleanup(func() { l.resume(); check(t, running.Close()) })
-		c.cores, c.lines = append(c.cores, running), append(c.lines, l)
+		c.cores, c.lines, c.disks = append(c.cores, running), append(c.lines, l), append(c.disks, disk)
 	}
 	check(t, coretest.Found(c.Cluster, c.cores...))
 	time.Sleep(3 * time.Second)

@@ -55,14 +55,14 @@ func (v service) ListSessions(
 }
 
 func (v service) Submit(ctx context.Context, r *connect.Request[v1.SubmitRequest]) (*connect.Response[v1.SubmitResponse], error) {
-	if err := admit(ctx, r.Msg, submit.CheckCommand(r.Msg.GetKey(), r.Msg.GetData()), r.Msg); err != nil {
+	if err := admit(ctx, r.Msg, submit.CheckCommand(r.Msg.GetKey(), r.Msg.GetData()), r.Msg.GetKey()); err != nil {
 		return nil, err
 	}
 	if isNamed(r.Msg) {
-		return forward[v1.SubmitRequest, v1.SubmitResponse](ctx, v.Server, r)
+		return forward[v1.SubmitRequest, v1.SubmitResponse](ctx, v.Server, r, r.Msg.GetKey())
 	}
-	client, result := v.share(ctx, func(ctx context.Context, c *submit.Client) submit.Result {
-		return c.SubmitKeyed(ctx, r.Msg.GetKey(), r.Msg.GetData())
+	client, result := v.share(ctx, r.Msg, []string{r.Msg.GetKey()}, func(ctx context.Context, u *uplink) submit.Result {
+		return u.SubmitKeyed(ctx, r.Msg.GetKey(), r.Msg.GetData())
 	})
 	if result.Err != nil {
 		return nil, errorOf(result.Err)
@@ -73,13 +73,17 @@ func (v service) Submit(ctx context.Context, r *connect.Request[v1.SubmitRequest
 func (v service) SubmitGroup(
 	ctx context.Context, r *connect.Request[v1.SubmitGroupRequest],
 ) (*connect.Response[v1.SubmitGroupResponse], error) {
-	if err := admit(ctx, r.Msg, submit.CheckGroup(r.Msg), r.Msg.GetCommands()...); err != nil {
+	keys := make([]string, len(r.Msg.GetCommands()))
+	for i, command := range r.Msg.GetCommands() {
+		keys[i] = command.GetKey()
+	}
+	if err := admit(ctx, r.Msg, submit.CheckGroup(r.Msg), keys...); err != nil {
 		return nil, err
 	}
 	if isNamed(r.Msg) {
-		return forward[v1.SubmitGroupRequest, v1.SubmitGroupResponse](ctx, v.Server, r)
+		return forward[v1.SubmitGroupRequest, v1.SubmitGroupResponse](ctx, v.Server, r, keys...)
 	}
-	client, result := v.share(ctx, func(ctx context.Context, c *submit.Client) submit.Result { return c.SubmitGroup(ctx, r.Msg) })
+	client, result := v.share(ctx, r.Msg, keys, func(ctx context.Context, u *uplink) submit.Result { return v.submitGroup(ctx, u, r.Msg) })
 	response := &v1.SubmitGroupResponse{Client: client, Seq: result.Seq, Verdict: &v1.SubmitGroupResponse_Index{Index: result.Index}}
 	if rejected, is := errors.AsType[*submit.RejectedError](result.Err); is {
 		response.Verdict = &v1.SubmitGroupResponse_Rejected{Rejected: rejected.Proto()}
@@ -89,9 +93,8 @@ func (v service) SubmitGroup(
 	return connect.NewResponse(response), nil
 }
 
-// admit refuses a request that is invalid, or that its caller may not submit. The limits of the receiver's file
-// are left to the client and the cores.
-func admit[C interface{ GetKey() string }](ctx context.Context, request proto.Message, invalid error, commands ...C) error {
+// admit refuses a request that is invalid, or that its caller may not submit.
+func admit(ctx context.Context, request proto.Message, invalid error, keys ...string) error {
 	if len(request.ProtoReflect().GetUnknown()) > 0 {
 		invalid = errUnknownField
 	}
@@ -99,8 +102,8 @@ func admit[C interface{ GetKey() string }](ctx context.Context, request proto.Me
 		return connect.NewError(connect.CodeInvalidArgument, rpc.Brief(invalid))
 	}
 	allowed := rpc.Caller(ctx).Allowed
-	for _, c := range commands {
-		if err := allowed.Check(c.GetKey()); err != nil {
+	for _, key := range keys {
+		if err := allowed.Check(key); err != nil {
 			return rpc.Refusal(connect.CodePermissionDenied, rpc.Brief(err))
 		}
 	}
@@ -117,9 +120,11 @@ func isNamed(r interface {
 	return r.GetClient() != 0 || r.GetSeq() != 0 || r.GetTurn() != 0
 }
 
-// share submits through the one client of all callers without an id, and returns its id.
-func (s *Server) share(ctx context.Context, send func(context.Context, *submit.Client) submit.Result) (uint64, submit.Result) {
-	u, err := s.enter()
+// share submits through the client that callers without an id have in common, and returns its id.
+func (s *Server) share(
+	ctx context.Context, request proto.Message, keys []string, send func(context.Context, *uplink) submit.Result,
+) (uint64, submit.Result) {
+	u, err := s.enter(proto.Size(request), keys)
 	if err != nil {
 		return 0, submit.Result{Err: fmt.Errorf("%w: %w", submit.ErrRefused, err)}
 	}
@@ -129,7 +134,7 @@ func (s *Server) share(ctx context.Context, send func(context.Context, *submit.C
 	if err := u.Ready(ctx); err != nil {
 		return 0, submit.Result{Err: fmt.Errorf("%w: %w", submit.ErrRefused, err)}
 	}
-	result := send(ctx, u.Client)
+	result := send(ctx, u)
 	return u.ID(), result
 }
 

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -36,7 +37,7 @@ const (
 var errOtherView = errors.New("the page is of another receiver, or of a view that was since restarted or rebuilt: list again from the first page")
 
 // Mount serves LatestService on a node, which is then ready only while the view is whole.
-func (s *Server) Mount(n *node.Node, toCores transport.Network) {
+func (s *Server) Mount(n *node.Node, toCores transport.Network, _ *progress.Board) {
 	s.folder, s.toCores = folderOf(s.disk.FS, s.config.Dir, n.Credentials().Cluster(), s.prefixes), toCores
 	n.Describe(s.describe)
 	path, handler := tidewaterv1connect.NewLatestServiceHandler(service{s},

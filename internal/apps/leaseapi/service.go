@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/node/progress"
 	"tidewater.example/tidewater/lease"
 	"tidewater.example/tidewater/replica"
 )
@@ -29,7 +30,7 @@ const (
 )
 
 // Mount serves LeaseService on a node, which is then ready only while the Server answers.
-func (s *Server) Mount(n *node.Node, toCores transport.Network) {
+func (s *Server) Mount(n *node.Node, toCores transport.Network, _ *progress.Board) {
 	s.config.Network = toCores
 	n.Describe(func(status *v1.NodeStatus) { s.describe(n, status) })
 	path, handler := tidewaterv1connect.NewLeaseServiceHandler(service{s}, connect.WithReadMaxBytes(maxRequestBytes), rpc.StrictJSON())

@@ -77,7 +77,7 @@ func testAWaiterWhoseMachineHasDiedGetsNoLease(t *testing.T) {
 	s := New(Config{
 		Credentials: cluster.File(identity.Client, "leases"), Cores: cluster.Addresses, Logger: slog.New(slog.DiscardHandler),
 	})
-	s.Mount(n, cluster.Network)
+	s.Mount(n, cluster.Network, nil)
 	n.Serve()
 	tasks.Go(func() { s.Run(ctx, receiver) })
 	acquire := func(holder string, ttl time.Duration) error {

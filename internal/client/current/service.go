@@ -44,6 +44,11 @@ func IndexAt(index uint64, epoch stream.Epoch, last stream.Header, proof stream.
 	return Index{Index: index, Next: next, LeaseTime: last.Lease.Time, Restores: last.Restores}
 }
 
+// Excludes reports a position that no reader can have got from the cluster's history before the read began.
+func (i Index) Excludes(at history.Position) bool {
+	return at.Index > i.Index+1 || at.Epoch > i.Next.NextEpoch
+}
+
 // ReadFunc waits for a read index as long as ctx lasts.
 type ReadFunc func(context.Context) (Index, error)
 

@@ -11,8 +11,8 @@ import (
 
 var errRenewed = errors.New("the connection was made before the credentials were renewed")
 
-// checkAllowed refuses a key that the credentials file does not allow.
-func (c *Client) checkAllowed(key string) error {
+// CheckAllowed refuses a key that the credentials file does not allow.
+func (c *Client) CheckAllowed(key string) error {
 	if c.credentials == nil || c.credentials.Self().Allowed.Check(key) == nil {
 		return nil
 	}

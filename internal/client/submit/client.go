@@ -319,7 +319,7 @@ func (c *Client) Explain(err error) error {
 func (c *Client) newCommand(key string, data []byte) (*command, error) {
 	cmd, err := &command{key: key}, CheckCommand(key, data)
 	if err == nil {
-		err = c.checkAllowed(key)
+		err = c.CheckAllowed(key)
 	}
 	if err == nil {
 		cmd.data = bytes.Clone(data)

@@ -88,7 +88,7 @@ func (c *Client) newGroup(group *v1.SubmitGroupRequest) (*command, error) {
 		return new(command), err
 	}
 	for _, keyed := range group.GetCommands() {
-		if err := c.checkAllowed(keyed.GetKey()); err != nil {
+		if err := c.CheckAllowed(keyed.GetKey()); err != nil {
 			return new(command), err
 		}
 	}

@@ -96,7 +96,7 @@ func (r *reading) abandon() {
 // passes reports a position that no reader can have got from the cluster's history before the read began.
 // The read is done, or nil.
 func (r *reading) passes(at history.Position) bool {
-	return r != nil && r.err == nil && (at.Index > r.end.Index+1 || at.Epoch > r.end.Next.NextEpoch)
+	return r != nil && r.err == nil && r.end.Excludes(at)
 }
 
 // judge clears OtherHistory for the groups whose position is of this history. It needs the lock, and releases it while it

@@ -44,7 +44,8 @@ type Config struct {
 // Service is an application that a receiver serves on its own port.
 type Service interface {
 	// Mount adds the service's calls, before the node serves. toCores reaches them through a hub if need be.
-	Mount(n *node.Node, toCores transport.Network)
+	// board knows how far the stream has come.
+	Mount(n *node.Node, toCores transport.Network, board *progress.Board)
 	// SetCores is told the seeds and the cores that the receiver knows of: at its start, and when they change.
 	SetCores(addresses []string)
 }
@@ -146,7 +147,7 @@ func Start(ctx context.Context, config Config) (*Receiver, error) {
 	n.Handle(node.Tunnel, tunnel.NewCarrier(toCores, reporter.IsCore, mostTunnels(limits)).Serve)
 	n.Carry(tunnel.NewPassage(toCores, reporter.Current.HTTP.Do, reporter.CertainCores, mostPassages(limits)).Carry)
 	for _, service := range config.Services {
-		service.Mount(n, toCores)
+		service.Mount(n, toCores, r.Progress())
 	}
 	n.Serve()
 	if config.Ended != nil {
