@@ -13,6 +13,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 )
@@ -113,5 +114,35 @@ func TestCarriedConnectionsAreBoundedInRateAndNumber(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		_, err := c.askForCore(d, credentials, string(node.Submit))
 		check(t, err)
+	})
+}
+
+func TestACarriedClientLeavesAHungCoreThatIsFarAway(t *testing.T) {
+	const trip = 70 * time.Millisecond
+	virtual.Test(t, func(t *testing.T) {
+		c := start(t)
+		client := c.dialAt(c.depot("depot", "", &slow{Network: virtual.Network(t), delay: trip}))
+		submit := func() time.Duration {
+			began := time.Now()
+			_, err := client.Submit(t.Context(), nil)
+			check(t, err)
+			return time.Since(began)
+		}
+		var costs time.Duration
+		for _, l := range c.lines {
+			time.Sleep(5 * time.Second)
+			usual := submit()
+			l.hang()
+			costs = max(costs, submit()-usual)
+			l.resume()
+		}
+		if costs > hungCoreCosts+6*trip {
+			t.Errorf("a hung core has cost %v, which is over six round trips too long", costs)
+		}
+		var late error
+		if costs > hungCoreCosts {
+			late = fmt.Errorf("a hung core has cost %v", costs)
+		}
+		knownbug.Always(t, "A carried caller is slow to leave a hung core that is far away", late)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -162,7 +163,9 @@ var errNotReady = errors.New("it is not ready")
 
 // probe asks a core if it is ready. If it says no, the error is errNotReady.
 func (p *Passage) probe(ctx context.Context, core string) (answer, error) {
-	began := time.Now()
+	var began atomic.Pointer[time.Time] // after any handshake, which takes several round trips
+	began.Store(new(time.Now()))
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { began.Store(new(time.Now())) }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+core+"/readyz", nil)
 	if err != nil {
 		return answer{}, err
@@ -175,7 +178,7 @@ func (p *Passage) probe(ctx context.Context, core string) (answer, error) {
 	if response.StatusCode != http.StatusOK {
 		err = errNotReady
 	}
-	return answer{core, time.Since(began)}, err
+	return answer{core, time.Since(*began.Load())}, err
 }
 
 // pick returns the first core to say that it is ready, among all but one. The preferred one has a head start.
