@@ -5,8 +5,8 @@ It found five other faults. The figures are the worst waits in virtual time, wit
 
 | fault | before | after |
 | --- | --- | --- |
-| 64 callers with a position past the end held up another's command, which takes 0.35 s alone | 5.0 s; 3.1 s with a later epoch | 0.35 s |
-| 8 callers with commands of 1 MiB held up a small one, on an uplink of 10 Mbit/s | 14 s | 18 ms |
+| 64 callers with a position past the end held up another's command, which takes 0.35 s alone | 1.7 to 5.0 s, in four runs | 0.35 s |
+| 8 callers with commands of 1 MiB held up a small one, on an uplink of 10 Mbit/s | 14 and 16 s | 18 ms |
 | After the file was renewed with more keys, calls with an id kept the old ones while their connection lasted | refused | committed |
 | A hung core at 70 ms cost a carried Go client over 0.5 s | 1.03 s | 0.81 s, still marked |
 | One caller at 16 receivers fills the table of sessions | | marked |
