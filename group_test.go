@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
+	"tidewater.example/tidewater/internal/client/publish"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/virtual"
@@ -158,6 +160,32 @@ func TestOneForbiddenKeyRefusesAWholeGroupAndAConditionMayNameAny(t *testing.T) 
 		guarded.Check = []string{"west/1"}
 		if index, err := client.SubmitGroup(t.Context(), guarded); index != 2 || err != nil {
 			t.Errorf("with a condition on another's key: %d, %v", index, err)
+		}
+	})
+}
+
+func TestNoSnapshotEndsWithinAGroup(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := coretest.Start(t)
+		client := c.Client()
+		_, err := client.Submit(t.Context(), nil)
+		noError(t, err)
+		_, err = client.SubmitGroup(t.Context(), setting(nil, "ann", "route/1", "route/2", "route/3"))
+		noError(t, err)
+		for command, err := range c.Subscriber().Subscribe(t.Context(), tidewater.Position{}) {
+			noError(t, err)
+			within := command.Index < command.GroupEnd
+			for _, next := range []tidewater.Position{command.Next(), {Index: command.Index + 1, Epoch: command.Epoch}} {
+				_, err = client.PublishSnapshot(t.Context(), next, strings.NewReader("state"))
+				if !within {
+					noError(t, err)
+				} else if !errors.Is(err, publish.ErrInvalid) || !strings.Contains(err.Error(), "at index 1, before the group, or at 4") {
+					t.Errorf("a snapshot before %v: got %v, want a refusal that names both ends of the group", next, err)
+				}
+			}
+			if command.Index == 4 {
+				break
+			}
 		}
 	})
 }

@@ -1,6 +1,10 @@
 package stream
 
-import "tidewater.example/tidewater/internal/base/codec"
+import (
+	"fmt"
+
+	"tidewater.example/tidewater/internal/base/codec"
+)
 
 // The limits of a group: commands of one client that get consecutive indexes in one block, or none.
 const (
@@ -37,4 +41,19 @@ func ReadMark(payload *codec.Reader) Mark {
 func (m Mark) Committed(rest codec.Reader) bool {
 	kind, payload := ReadKind(&rest)
 	return kind == KindCommand && codec.NewReader(payload).Uint() == m.Seq
+}
+
+// CheckEnd fails if a state or a log that ends with one of the block's commands would have only a part of a group.
+func (b Block) CheckEnd(lastIndex uint64) error {
+	var groupStart, groupEnd uint64
+	for index, command := range b.Commands {
+		if command.GroupEnd != groupEnd {
+			groupStart, groupEnd = index, command.GroupEnd
+		}
+		if index == lastIndex && index < groupEnd {
+			return fmt.Errorf("index %d lies within a group, which is kept whole or not at all: "+
+				"end at index %d, before the group, or at %d, its last", index, groupStart-1, groupEnd)
+		}
+	}
+	return nil
 }

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"fmt"
 	"slices"
 
 	"tidewater.example/tidewater/internal/base/codec"
@@ -11,15 +10,8 @@ import (
 // Shorten returns the next block as if it had ended with one of its commands. The Sequencer is then of no more use.
 // The block keeps its times, and its trail: so the proofs of its readers up to that command still hold.
 func (s *Sequencer) Shorten(block stream.Block, lastIndex uint64) (stream.Block, error) {
-	var groupStart, groupEnd uint64
-	for index, command := range block.Commands {
-		if command.GroupEnd != groupEnd {
-			groupStart, groupEnd = index, command.GroupEnd
-		}
-		if index == lastIndex && index < groupEnd {
-			return stream.Block{}, fmt.Errorf("index %d lies within a group, which is kept whole or not at all: "+
-				"end at index %d, before the group, or at %d, its last", index, groupStart-1, groupEnd)
-		}
+	if err := block.CheckEnd(lastIndex); err != nil {
+		return stream.Block{}, err
 	}
 	short := block
 	short.Count = lastIndex + 1 - block.FirstIndex

@@ -68,9 +68,22 @@ func (k *Keeper) countHolders(ctx context.Context, s metadata.Snapshot) error {
 	return nil
 }
 
-// Place returns the branch and the proof for a snapshot before a position, unless that is not in the log's history.
-// The log must hold a barrier that was proposed since the position was read.
+// Place returns the branch and the proof for a snapshot before a position, unless that is not in the log's history,
+// or lies within a group. The log must hold a barrier that was proposed since the position was read.
 func Place(log *store.Log, next subscribe.Position) (none metadata.Snapshot, _ error) {
+	block := blockAt(log, next.Index-1)
+	placed, err := placeInHistory(log, next, block.Proof())
+	if err != nil {
+		return none, err
+	}
+	if err := block.CheckEnd(next.Index - 1); err != nil {
+		return none, fmt.Errorf("%w: %w", publish.ErrInvalid, err)
+	}
+	return placed, nil
+}
+
+// placeInHistory takes the proof that the log has for the command before the position.
+func placeInHistory(log *store.Log, next subscribe.Position, logged stream.Proof) (none metadata.Snapshot, _ error) {
 	index := next.Index - 1
 	given, err := next.ReadProof()
 	if err != nil {
@@ -81,7 +94,7 @@ func Place(log *store.Log, next subscribe.Position) (none metadata.Snapshot, _ e
 	if err != nil {
 		return none, err
 	}
-	current, logged := log.Epoch(), proofAt(log, index)
+	current := log.Epoch()
 	placed := metadata.Snapshot{Branch: branch, Proof: cmp.Or(logged, given.Proof)}
 	if given.Trail != 0 && given.Trail == logged.Trail { // The counts differ if a restore has ended amid the block.
 		return placed, nil
@@ -102,12 +115,12 @@ func Place(log *store.Log, next subscribe.Position) (none metadata.Snapshot, _ e
 	return placed, nil
 }
 
-// proofAt returns the proof of a command's block, or the zero one if the log cannot give that.
-func proofAt(log *store.Log, index uint64) stream.Proof {
+// blockAt returns a command's block, or the zero one if the log cannot give that.
+func blockAt(log *store.Log, index uint64) stream.Block {
 	number, err := log.FindBlock(index)
 	if err != nil {
-		return stream.Proof{}
+		return stream.Block{}
 	}
 	block, _ := log.ReadBlock(number)
-	return block.Proof()
+	return block
 }
