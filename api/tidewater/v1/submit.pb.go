@@ -1314,6 +1314,7 @@ type Opened struct {
 	Replaces uint64        `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Session  *OpenResponse `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
 	// A hash of all the session's commands, for `tidewater submit`. It is 0 if some are from before it had a name.
+	// It comes XORed with last_rejected, so that v0.5.0, which knows of no rejections, takes no rejected command for committed.
 	Sum           uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

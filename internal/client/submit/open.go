@@ -48,7 +48,7 @@ func (c *Client) takeOpened(now time.Duration, answer *v1.Opened) {
 	session := answer.GetSession()
 	switch answer.GetVerdict() {
 	case v1.Verdict_VERDICT_COMMITTED:
-		sum := sequencer.Sum(answer.GetSum())
+		sum := sequencer.Sum(answer.GetSum() ^ session.GetLastRejected())
 		c.takeID(now, standing{true, session.GetClient(), session.GetTurn(), session.GetLastSeq(), session.GetLastRejected(), sum})
 	case v1.Verdict_VERDICT_SUPERSEDED:
 		c.replaces, c.askAt = session.GetTurn(), 0

@@ -101,6 +101,37 @@ func TestARejectionStopsNeitherASessionNorWhatIsPipelinedBehindIt(t *testing.T) 
 	})
 }
 
+// v0.5.0 skips a session's commands as committed if the sum is theirs.
+func TestAnEarlierClientTakesNoRejectedCommandForCommitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, sequencer.DefaultLimits).finalize()
+		client, lost := c.opened(0), group(from(1), "a")
+		stop := c.serve()
+		expectCommit(t, client.SubmitGroup(t.Context(), lost), 1, 1)
+		expectRejection(t, client.SubmitGroup(t.Context(), lost), 2, changed, 1)
+		call, _ := c.cores[0].Opener("app")(t.Context(), "")
+		_ = call.Send(&v1.PipelineRequest{Open: &v1.OpenRequest{Session: "billing"}})
+		var opened *v1.Opened
+		for opened == nil {
+			response, err := call.Receive()
+			if err != nil {
+				t.Fatal(err)
+			}
+			opened = response.GetOpened()
+		}
+		stop()
+		key, data := lost.GetCommands()[0].GetKey(), lost.GetCommands()[0].GetData()
+		digest := sequencer.DigestOf([]byte(key), data)
+		if opened.GetSession().GetLastSeq() != 2 || opened.GetSum() == uint64(sequencer.EmptySum.With(digest).With(digest)) {
+			t.Errorf("an opening tells %v, which passes for two committed commands", opened)
+		}
+		earlier, err := c.opened(2).Earlier()
+		if err != nil || earlier.Skip(key, data) != nil || earlier.Skip(key, data) != nil {
+			t.Errorf("this version's client does not know the session's commands: %v", err)
+		}
+	})
+}
+
 func TestAGroupWhoseAnswerIsLostGetsItsFirstVerdict(t *testing.T) {
 	for _, cached := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

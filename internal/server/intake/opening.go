@@ -45,7 +45,7 @@ func (in *Intake) answerOpening(o *sequencer.Outcome) {
 		s.response().Registered = uint64(o.Client)
 	} else {
 		s.response().Opened = &v1.Opened{
-			Verdict: verdicts[o.Verdict], Replaces: s.opening.Replaces, Sum: uint64(o.Sum),
+			Verdict: verdicts[o.Verdict], Replaces: s.opening.Replaces, Sum: uint64(o.Sum) ^ o.LastRejected,
 			Session: &v1.OpenResponse{Client: uint64(o.Client), Turn: o.Turn, LastSeq: new(o.Index), LastRejected: o.LastRejected},
 		}
 	}
