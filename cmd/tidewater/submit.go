@@ -51,7 +51,10 @@ type numberedResult struct {
 	tidewater.Result
 }
 
-func (c *submitCommand) Run(ctx context.Context) error {
+func (c *submitCommand) Run(ctx context.Context, line *kong.Context) error {
+	if err := c.checkRepeats(line); err != nil {
+		return err
+	}
 	cluster, err := c.resolve(devcluster.Client)
 	if err != nil {
 		return err

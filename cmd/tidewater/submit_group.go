@@ -9,6 +9,8 @@ import (
 	"os"
 	"strconv"
 
+	"github.com/alecthomas/kong"
+
 	"tidewater.example/tidewater"
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/client/submit"
@@ -20,10 +22,27 @@ const rejectedStatus = 3
 type groupFlags struct {
 	Together       bool       `help:"Commit all commands under consecutive indexes, or none: up to 128, of 1 MiB in all."`
 	UnchangedSince *string    `help:"As --together, and only if no command since this position has one of their keys. Otherwise exit 3. \"get --json\" prints a position." placeholder:"POSITION"`
-	Check          []argument `help:"A further key that must be unchanged. It may be repeated." placeholder:"KEY" sep:"none"`
+	Check          []argument `help:"A further key that must be unchanged: one exact key, not a prefix or a list. It may be repeated." placeholder:"KEY" sep:"none"`
 }
 
 func (f *groupFlags) grouped() bool { return f.Together || f.UnchangedSince != nil || len(f.Check) > 0 }
+
+// checkRepeats refuses a second position or key. The parser keeps only the last, so a condition would cover less than was meant.
+func (f *groupFlags) checkRepeats(line *kong.Context) error {
+	given := map[string]int{}
+	for _, p := range line.Path {
+		if p.Flag != nil && !p.Resolved {
+			given[p.Flag.Name]++
+		}
+	}
+	switch {
+	case given["unchanged-since"] > 1:
+		return errors.New("--unchanged-since takes one position; after several reads, give the oldest")
+	case given["key"] > 1 && f.grouped():
+		return errors.New("--key names one key for all commands; give a group of several keys as --json, and further keys to --check")
+	}
+	return nil
+}
 
 // emptyGroup returns a group that has only the condition, if there is one.
 func (f *groupFlags) emptyGroup() (*v1.SubmitGroupRequest, error) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/rigs/devcluster"
 )
 
 func TestConditionDocs(t *testing.T) { runConsoleBlocks(t, "conditions.md", "--latest", "route/") }
@@ -34,6 +35,14 @@ func TestSubmitTogether(t *testing.T) {
 	} {
 		if o.status != 1 || o.stdout != "" || !strings.Contains(o.stderr, cause) {
 			t.Errorf("got %+v, want status 1 and %q", o, cause)
+		}
+	}
+	for cause, args := range map[string][]string{
+		"one position": with("--unchanged-since", beginning, "--unchanged-since", beginning, "--key", "k", "a"),
+		"several keys": with("--together", "--key", "k", "--key", "l", "a", "b"),
+	} {
+		if o := finish(t, program(t, args...), ""); o.status == 0 || o.stdout != "" || !strings.Contains(o.stderr, cause) {
+			t.Errorf("got %+v, want a failure with %q", o, cause)
 		}
 	}
 	two := `{"key":"a,b","data":"MQ=="}` + "\n" + `{"key":"c","data":"Mg=="}` + "\n"
@@ -71,6 +80,31 @@ func TestAfterARestoreOnlyAKeptPositionWins(t *testing.T) {
 	}
 	isRejected(t, "another history", since(undone)...)
 	succeeds(t, "", since(kept)...)
+}
+
+func TestAfterOldDisksArePutBackOnlyAKeptPositionWins(t *testing.T) {
+	s := newSite(t)
+	kept := s.positionAfter(2, "a2")
+	var putBack func(devcluster.Node) error
+	s.blackout(func(devcluster.Node) error {
+		if putBack == nil {
+			putBack = s.copyDisks()
+		}
+		return nil
+	})
+	s.submit("undone")
+	undone := s.positionAfter(3, "undone")
+	s.blackout(putBack)
+	since := func(at tidewater.Position, key string) []string {
+		return []string{"submit", "--dir", s.Dir, "--key", key, "--unchanged-since", at.String(), "x"}
+	}
+	isRejected(t, "another history", since(undone, "k")...)
+	present := must(s.dial(s.ctx, t).ReadIndex(s.ctx))(t)
+	equal(t, "the index after the present", succeeds(t, "", since(present, "k")...), "3\n")
+	isRejected(t, "another history", since(undone, "l")...)
+	isRejected(t, "another history", since(tidewater.Position{Index: undone.Index, Epoch: undone.Epoch}, "l")...)
+	isRejected(t, "at index 3", since(kept, "k")...)
+	equal(t, "the index after the kept position", succeeds(t, "", since(kept, "l")...), "4\n")
 }
 
 func TestAnUpgradedClusterTakesGroupsOnceItIsFinalized(t *testing.T) {
