@@ -40,4 +40,6 @@ By hand: cores of v0.5.0, and new ones before `finalize`, refuse a group. One co
 Of 17 mistyped or impossible positions none hung. After old disks are put back an undone position loses, with or without its proof,
 and a kept one and a read index win: `TestAfterOldDisksArePutBackOnlyAKeptPositionWins`.
 
-Not tried: a repeat after a trim, `finalize` or a roll under load, archives with groups, and a client that stalls others.
+An archive keeps group ends, a restore from it refuses an index within a group, and a trim keeps a group whole. A session's rejection outlasts a trim.
+
+Not tried: a repeat by number after a trim, `finalize` or a roll under load, and a client that stalls others.
