@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater"
+	"tidewater.example/tidewater/internal/client/current"
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/identity/identitytest"
 	"tidewater.example/tidewater/internal/node"
@@ -44,6 +45,22 @@ func TestAGoClientIsCarriedToACoreUnderItsOwnName(t *testing.T) {
 			}
 		}
 		c.wantDelivered("app: hello", "app: hello")
+	})
+}
+
+func TestAReaderIsCarriedToACoreForAnIndex(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := start(t)
+		d := c.depot("depot", "", c.line())
+		index, err := c.dialAt(d).Submit(t.Context(), []byte("hello"))
+		check(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		cores := func() []string { return []string{d.Addr()} }
+		asker := current.New(ctx, c.Credentials(identity.Reader, "analytics"), c.line(d.Addr()), cores, identity.Core)
+		if last, err := asker.ReadIndex(ctx); err != nil || last.Index < index {
+			t.Errorf("after %d it got %v, %v", index, last, err)
+		}
 	})
 }
 

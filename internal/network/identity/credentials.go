@@ -273,7 +273,7 @@ func (c *Credentials) ClientTLS(servers []Role, protocols ...string) *tls.Config
 	}
 	config := baseTLS(protocols)
 	// A receiver carries such a caller to some core. Nodes and operators must reach the very one that they dial.
-	if c.Self().Role == Client && slices.Equal(servers, []Role{Core}) {
+	if role := c.Self().Role; (role == Client || role == Reader) && slices.Equal(servers, []Role{Core}) {
 		config.ServerName = CoreServerName
 	}
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() }
