@@ -186,12 +186,20 @@ func (s *Spool) firstOwed(blocks []*block, by time.Time) int {
 	return from
 }
 
-// queue takes over a block.
+// queue takes over a block. A disk that is too slow loses the oldest, since gossip holds many of the newest anyway.
 func (s *Spool) queue(b *block) {
-	if s.dueBytes >= maxDueBytes || b.nextIndex <= s.oldestIndex || s.extentOf(b.firstIndex) != nil {
+	if b.nextIndex <= s.oldestIndex || s.extentOf(b.firstIndex) != nil {
 		b.release()
 		return
 	}
+	for s.dueBytes >= maxDueBytes {
+		s.dropFirstDue()
+	}
 	s.due, s.dueBytes = append(s.due, b), s.dueBytes+b.bytes
 	s.wake.Raise()
+}
+
+func (s *Spool) dropFirstDue() {
+	s.due[0].release()
+	s.due[0], s.due, s.dueBytes = nil, s.due[1:], s.dueBytes-s.due[0].bytes
 }

@@ -310,6 +310,17 @@ func TestADiskThatHangsPinsBoundedBlocks(t *testing.T) {
 	})
 }
 
+// Gossip holds many of the newest anyway. Older ones would add to a receiver's memory.
+func TestADiskThatHangsPinsTheNewestBlocks(t *testing.T) {
+	withSpool(t, 1024*mib, func(t *testing.T, r *rig) {
+		r.hung = make(chan struct{})
+		r.slowest.Store(1)
+		r.offer(5000, fast, false)
+		close(r.hung)
+		r.keepsAllFrom(r.last - 56*mib/pieceBytes)
+	})
+}
+
 // BenchmarkOffer times what a piece of a fast stream costs while the workers keep up.
 func BenchmarkOffer(b *testing.B) {
 	s := spool.Start(spool.Config{

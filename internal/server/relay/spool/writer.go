@@ -167,8 +167,7 @@ func (w *writer) takeBlocks() (blocks []*block, _ head, clears int) {
 	if len(w.due) > 0 {
 		_, horizon := w.reserved()
 		for len(w.due) > 0 && !w.due[0].slow && w.due[0].firstIndex >= horizon {
-			w.due[0].release()
-			w.due[0], w.due, w.dueBytes = nil, w.due[1:], w.dueBytes-w.due[0].bytes
+			w.dropFirstDue()
 		}
 	}
 	count, bytes := 0, 0
