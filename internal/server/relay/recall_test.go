@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/vfs"
 	"tidewater.example/tidewater/internal/gossip/spread"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/server/receiver"
 	"tidewater.example/tidewater/internal/stream"
@@ -140,6 +142,54 @@ func TestAFastStreamIsKeptForAWorkerThatIsAway(t *testing.T) {
 	})
 }
 
+func TestAWorkerOfSomeKeysGoesOnAfterItsLastCommandWhileCutOff(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 64<<10)
+		f.Proves = true
+		r := f.depot(t.TempDir())
+		routes := r.Keys("route/").Named("routes")
+		flow := func() {
+			f.Key = "route/7"
+			f.commit(1, 1)
+			f.Key = "other"
+			for range 200 {
+				f.commit(1, 2)
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+		ctx, leave := context.WithCancel(f.ctx)
+		left := make(chan tidewater.Position)
+		go func() {
+			var stored tidewater.Position
+			for c, err := range routes.Subscribe(ctx, tidewater.From(1)) {
+				if err == nil {
+					stored = c.Next()
+				}
+			}
+			left <- stored
+		}()
+		flow()
+		leave()
+		stored, missed := <-left, f.last+1
+		flow()
+		f.Stop()
+		time.Sleep(10 * forgottenAfter)
+		if stored.Index != 2 || f.yields(r, tidewater.From(missed), 1) != f.last+1-missed {
+			t.Fatalf("the worker is at %v, or the depot lacks what came after it had left", stored)
+		}
+
+		ctx, cancel := context.WithTimeout(f.ctx, 5*stream.DeliveryDeadline)
+		defer cancel()
+		for c, err := range routes.Subscribe(ctx, stored) {
+			if !errors.Is(err, context.DeadlineExceeded) && (err != nil || c.Index != missed) {
+				t.Fatalf("wanted index %d, got %d, %v", missed, c.Index, err)
+			}
+			knownbug.Always(t, "A worker that comes back before the place that it reported waits for the line", err)
+			break
+		}
+	})
+}
+
 func TestADepotServesNothingUndoneOnceItHearsOfThat(t *testing.T) {
 	t.Parallel()
 	for name, undo := range map[string]func(*fleet){
@@ -165,6 +215,57 @@ func TestADepotServesNothingUndoneOnceItHearsOfThat(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADepotThatHearsOfAnUndoingOnlyByTicksKeepsNothingUndone(t *testing.T) {
+	t.Parallel()
+	for name, undo := range map[string]func(*fleet){
+		"a restore":  func(f *fleet) { f.Restore(20) },
+		"a rollback": func(f *fleet) { f.Blackout(20, 5) },
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			f := newFleet(t, 1, 8)
+			f.commit(40, 1)
+			dir := f.stocked()
+			undo(f)
+			f.Stop()
+			r := f.depot(dir)
+			a := f.app(r, tidewater.From(1))
+			a.readTo(20, 1)
+			fork := a.at
+			a.readTo(40, 1)
+			f.Resume()
+			if err := a.failure(); !strings.Contains(err.Error(), "from index 21 on") {
+				t.Fatalf("the reader is told: %v", err)
+			}
+			time.Sleep(10 * time.Second)
+			f.Stop()
+			_ = r.Close()
+			if count := f.yields(f.depot(dir), fork, 1); count != 0 {
+				t.Errorf("it gave %d undone commands again", count)
+			}
+		})
+	}
+}
+
+func TestABlackoutThatUndoesNothingCostsADepotNoBlock(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1, 8)
+		f.commit(40, 1)
+		dir := f.stocked()
+		f.Blackout(40, 5)
+		f.commit(5, 1)
+		for range 2 { // the second inherits blocks of both branches
+			r := f.depot(dir)
+			f.app(r, tidewater.From(41)).readTo(f.last, 1)
+			time.Sleep(10 * time.Second)
+			_ = r.Close()
+		}
+		f.Stop()
+		if count := f.yields(f.depot(dir), tidewater.From(1), 1); count != f.last {
+			t.Errorf("it gave %d commands of %d", count, f.last)
+		}
+	})
 }
 
 func TestAnOldFolderGivesNothingToAReaderOfALaterHistory(t *testing.T) {
