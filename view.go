@@ -136,14 +136,24 @@ func (v *View) List(ctx context.Context, prefix string, visit func(Command) erro
 		if page = answer.GetNextPage(); page == "" {
 			return latestPosition(answer.GetPosition()), nil
 		}
-		// The first page was current, which is all that the position promises.
-		var next *connect.Response[v1.ListResponse]
-		if next, err = v.services[place].List(ctx, connect.NewRequest(&v1.ListRequest{Prefix: prefix, Page: page, Local: true})); err != nil {
-			return Position{}, fmt.Errorf("%w: %s: %w", ErrListInterrupted, v.addresses[place], err)
-		}
-		answer = next.Msg
+		answer, err = v.laterPage(ctx, place, prefix, page)
 	}
 	return Position{}, err
+}
+
+// laterPage waits for a receiver that has too many calls, since no other takes the page.
+func (v *View) laterPage(ctx context.Context, place int, prefix, page string) (*v1.ListResponse, error) {
+	for {
+		// The first page was current, which is all that the position promises.
+		response, err := v.services[place].List(ctx, connect.NewRequest(&v1.ListRequest{Prefix: prefix, Page: page, Local: true}))
+		if err == nil {
+			return response.Msg, nil
+		}
+		busy := connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err)
+		if !busy || wake.After(ctx, stream.DeliveryDeadline/16) != nil {
+			return nil, fmt.Errorf("%w: %s: %w", ErrListInterrupted, v.addresses[place], err)
+		}
+	}
 }
 
 // askViews returns the first answer, and the place of its receiver. It gives up early once asking again is of no use.

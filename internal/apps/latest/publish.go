@@ -29,7 +29,7 @@ type newest struct {
 
 // keepPublishing runs until the view ends.
 func (s *Server) keepPublishing(v *view, receiver *tidewater.Receiver) {
-	// Until there is a line, nothing keeps a trim from stranding new views. So the first snapshot does not wait.
+	// Until a snapshot has all the prefixes, nothing keeps a trim from stranding new views. So that one does not wait.
 	soon := min(stream.DeliveryDeadline, s.config.PublishEvery)
 	var seen newest
 	for patience := soon; ; {
@@ -49,7 +49,7 @@ func (s *Server) keepPublishing(v *view, receiver *tidewater.Receiver) {
 		switch {
 		case err != nil:
 			pause, patience = patience, min(2*patience, pause)
-		case seen.index == 0:
+		case !seen.prefixes.coverAll(s.prefixes):
 			pause = soon
 		default:
 			patience = soon

@@ -1,6 +1,7 @@
 package latest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,11 @@ import (
 	"tidewater.example/tidewater/api/tidewater/v1/tidewaterv1connect"
 	"tidewater.example/tidewater/internal/admin"
 	"tidewater.example/tidewater/internal/network/identity"
+	"tidewater.example/tidewater/internal/network/identity/identitytest"
+	"tidewater.example/tidewater/internal/network/quota"
+	"tidewater.example/tidewater/internal/network/rpc"
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/server/core/coretest"
 	"tidewater.example/tidewater/internal/server/receiver"
 )
@@ -87,7 +92,7 @@ func (s stage) start(config Config) depot {
 	if config.Dir == "" {
 		config.Dir = s.t.TempDir()
 	}
-	config.Application, config.PublishEvery, config.Logger = Name, 50*time.Millisecond, quiet
+	config.Application, config.PublishEvery, config.Logger = Name, cmp.Or(config.PublishEvery, 50*time.Millisecond), quiet
 	server := must(New(config))(s.t)
 	serve := func(c *receiver.Config) { c.Services = []receiver.Service{server} }
 	d := depot{stage: s, receiver: must(tidewater.StartReceiver(s.ctx, s.ReceiverConfig(fmt.Sprint("depot-", depots.Add(1))), serve))(s.t)}
@@ -355,6 +360,18 @@ func TestAPublisherNeverDropsAPrefixFromTheLine(t *testing.T) {
 	}
 }
 
+// No second snapshot can have an index, so the wider one must wait for a command, but for no more than that.
+func TestAWiderPublisherReplacesASnapshotAfterTheNextCommand(t *testing.T) {
+	s := newStage(t)
+	narrow := s.publisher("a/")
+	narrow.awaitPublished(s.submit("b/1", "1"))
+	narrow.stop()
+	wide := s.start(Config{Prefixes: []string{"a/", "b/"}, Credentials: s.File(identity.Client, "publisher"), PublishEvery: time.Hour})
+	wide.expect("b/", "b/1", "1")
+	time.Sleep(time.Second) // for its first look; the test passes also without that
+	wide.awaitPublished(s.submit("b/2", "2"))
+}
+
 func TestADiskThatFailsCostsOnlyTheView(t *testing.T) {
 	s := newStage(t)
 	var failure atomic.Pointer[errorfs.InjectorFunc]
@@ -409,4 +426,32 @@ func TestTheClientTurnsToAReceiverThatCanAnswer(t *testing.T) {
 	if _, _, err := view.Get(s.ctx, "a"); err == nil || s.ctx.Err() != nil {
 		t.Errorf("after Close: %v", err)
 	}
+}
+
+// busyReceiver has two pages, and refuses the second at first.
+type busyReceiver struct {
+	tidewaterv1connect.UnimplementedLatestServiceHandler
+	calls atomic.Int32
+}
+
+func (r *busyReceiver) List(_ context.Context, request *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
+	switch calls := r.calls.Add(1); {
+	case request.Msg.GetPage() == "":
+		return connect.NewResponse(&v1.ListResponse{Commands: []*v1.Command{{Key: "a"}}, NextPage: "2"}), nil
+	case calls <= 3:
+		return nil, connect.NewError(connect.CodeResourceExhausted, quota.ErrFull)
+	}
+	return connect.NewResponse(&v1.ListResponse{Commands: []*v1.Command{{Key: "b"}}}), nil
+}
+
+func TestAListingWaitsForAReceiverThatHasTooManyCalls(t *testing.T) {
+	cluster := identitytest.New(t, 1)
+	n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, "depot"), Listen: "127.0.0.1:0"}))(t)
+	defer n.Close()
+	path, handler := tidewaterv1connect.NewLatestServiceHandler(new(busyReceiver))
+	n.Mount(path, handler, rpc.Access{Roles: identity.Roles()})
+	n.Serve()
+	view := must(tidewater.NewView(tidewater.ViewConfig{Credentials: cluster.File(identity.Client, "app"), Addresses: []string{n.Address()}}))(t)
+	defer view.Close()
+	depot{stage: stage{t: t, ctx: t.Context()}, View: view}.expect("", "a", "", "b", "")
 }
