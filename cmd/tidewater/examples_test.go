@@ -110,13 +110,14 @@ func TestOneOfTheExamplesThatRaceWins(t *testing.T) {
 	})
 }
 
-// fickleReceiver finds the first position too old, and loses its answer to the next group.
+// fickleReceiver finds the first position too old, loses its answer to the next group, and is then cut off.
 type fickleReceiver struct {
 	tidewaterv1connect.UnimplementedSubmitServiceHandler
 	tidewaterv1connect.UnimplementedLatestServiceHandler
 
 	mu     sync.Mutex
 	reads  uint64
+	lists  int
 	groups []string
 }
 
@@ -125,6 +126,35 @@ func (r *fickleReceiver) Get(context.Context, *connect.Request[v1.GetRequest]) (
 	defer r.mu.Unlock()
 	r.reads++
 	return connect.NewResponse(&v1.GetResponse{Position: &v1.Position{FromIndex: r.reads, Epoch: 9, Proof: "p"}}), nil
+}
+
+// serve returns a client's credentials, and the receiver's address.
+func (r *fickleReceiver) serve(t *testing.T) (credentials, address string) {
+	cluster := identitytest.New(t, 1)
+	n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, "depot"), Listen: "127.0.0.1:0"}))(t)
+	t.Cleanup(func() { n.Close() })
+	path, handler := tidewaterv1connect.NewSubmitServiceHandler(r)
+	n.Mount(path, handler, rpc.Access{Roles: identity.Roles()})
+	path, handler = tidewaterv1connect.NewLatestServiceHandler(r)
+	n.Mount(path, handler, rpc.Access{Roles: identity.Roles()})
+	n.Serve()
+	return cluster.File(identity.Client, "app"), n.Address()
+}
+
+// List is too busy for a second page, and has then restarted.
+func (r *fickleReceiver) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch r.lists++; r.lists {
+	case 1:
+		return connect.NewResponse(&v1.ListResponse{Commands: []*v1.Command{{Key: "gone", Data: []byte("x")}}, NextPage: "2"}), nil
+	case 2:
+		return nil, connect.NewError(connect.CodeResourceExhausted, nil)
+	case 3:
+		return nil, connect.NewError(connect.CodeAborted, nil)
+	default:
+		return connect.NewResponse(&v1.ListResponse{Commands: []*v1.Command{{Key: "kept", Data: []byte("x")}}}), nil
+	}
 }
 
 func (*fickleReceiver) Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error) {
@@ -142,6 +172,8 @@ func (r *fickleReceiver) SubmitGroup(_ context.Context, req *connect.Request[v1.
 		return connect.NewResponse(&v1.SubmitGroupResponse{Verdict: &v1.SubmitGroupResponse_Rejected{Rejected: tooOld}}), nil
 	case 2:
 		return nil, connect.NewError(connect.CodeUnavailable, nil)
+	case 3:
+		return nil, connect.NewError(connect.CodeAborted, nil)
 	default:
 		return connect.NewResponse(&v1.SubmitGroupResponse{Verdict: &v1.SubmitGroupResponse_Index{Index: 5}}), nil
 	}
@@ -149,20 +181,23 @@ func (r *fickleReceiver) SubmitGroup(_ context.Context, req *connect.Request[v1.
 
 func TestExamplesReadAgainAfterAnOldPositionAndRepeatWhatIsUnknown(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, dispatcher example) {
-		cluster, receiver := identitytest.New(t, 1), new(fickleReceiver)
-		n := must(node.New(node.Config{Credentials: cluster.Credentials(identity.Receiver, "depot"), Listen: "127.0.0.1:0"}))(t)
-		defer n.Close()
-		path, handler := tidewaterv1connect.NewSubmitServiceHandler(receiver)
-		n.Mount(path, handler, rpc.Access{Roles: identity.Roles()})
-		path, handler = tidewaterv1connect.NewLatestServiceHandler(receiver)
-		n.Mount(path, handler, rpc.Access{Roles: identity.Roles()})
-		n.Serve()
-
-		dispatcher.prints(t, "", cluster.File(identity.Client, "app"), n.Address(), "rotate", "a", "b", "c")
+		receiver := new(fickleReceiver)
+		dispatcher.with(receiver.serve(t)).prints(t, "", "rotate", "a", "b", "c")
 		receiver.mu.Lock()
 		defer receiver.mu.Unlock()
-		equal(t, "its groups", strings.Join(receiver.groups, ", "), "7/1 since 1.9.p, 7/4 since 2.9.p, 7/4 since 2.9.p")
+		equal(t, "its groups", strings.Join(receiver.groups, ", "), "7/1 since 1.9.p, 7/4 since 2.9.p, 7/4 since 2.9.p, 7/4 since 2.9.p")
 	})
+}
+
+func TestTheDepotOnSQLiteListsAgainIfItsReceiverRestarts(t *testing.T) {
+	processtest.Parallel(t, processtest.SmallCluster)
+	run, database := python(t), filepath.Join(t.TempDir(), "depot.db")
+	credentials, address := new(fickleReceiver).serve(t)
+	// It ends at its first Read, which this receiver does not serve.
+	if out, _ := run("../../examples/python/depot.py", credentials, address, "", database).CombinedOutput(); !strings.Contains(string(out), "UNIMPLEMENTED") {
+		t.Fatalf("it has ended earlier: %s", out)
+	}
+	run.prints(t, "('kept',)\n", "-c", "import sqlite3, sys; print(*sqlite3.connect(sys.argv[1]).execute('select key from latest'))", database)
 }
 
 func TestTheDepotOnSQLiteOutlastsItsCrash(t *testing.T) {

@@ -85,7 +85,10 @@ class Tidewater {
         continue;
       }
       if (response.statusCode() == 200) return gson.fromJson(response.body(), JsonObject.class);
-      if (response.statusCode() != 503) throw new IOException(method + ": " + response.body());
+      // This refuses only one attempt, so an earlier one may yet be committed.
+      var refused = response.statusCode() == 409 && method.startsWith("SubmitService/")
+          && gson.fromJson(response.body(), JsonObject.class).get("code").getAsString().equals("aborted");
+      if (response.statusCode() != 503 && !refused) throw new IOException(method + ": " + response.body());
     }
   }
 }

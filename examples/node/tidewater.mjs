@@ -49,7 +49,9 @@ export class Tidewater {
     for (; ; await sleep(100)) {
       const [status, answer] = await this.#post(method, JSON.stringify(body));
       if (status === 200) return JSON.parse(answer);
-      if (status !== 503) throw new Error(`${method}: ${answer}`);
+      // This refuses only one attempt, so an earlier one may yet be committed.
+      const refused = status === 409 && method.startsWith("SubmitService/") && JSON.parse(answer).code === "aborted";
+      if (status !== 503 && !refused) throw new Error(`${method}: ${answer}`);
     }
   }
 

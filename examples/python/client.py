@@ -15,15 +15,16 @@ from tidewater.v1.submit_pb2_grpc import SubmitServiceStub
 from tidewater.v1.subscribe_pb2_grpc import SubscribeServiceStub
 
 Values = dict[str, str]
+REFUSED = grpc.StatusCode.ABORTED  # Only this attempt is refused, so an earlier one may yet be committed.
 
 
-def call(method: Callable[[Any], Any], request: Any) -> Any:
-    """Makes a call, and repeats it through an outage."""
+def call(method: Callable[[Any], Any], request: Any, *also: grpc.StatusCode) -> Any:
+    """Makes a call, and repeats it through an outage, and after these further codes."""
     while True:
         try:
             return method(request)
         except grpc.RpcError as error:
-            if error.code() != grpc.StatusCode.UNAVAILABLE:
+            if error.code() not in (grpc.StatusCode.UNAVAILABLE, *also):
                 raise
         time.sleep(0.1)
 
@@ -56,9 +57,9 @@ class Tidewater:
             if not commands:
                 return None
             # Under an id and a number, a call that is repeated gets its first verdict.
-            client, seq = self._idle.pop() if self._idle else (call(self.submit.Register, RegisterRequest()).client, 1)
+            client, seq = self._idle.pop() if self._idle else (call(self.submit.Register, RegisterRequest(), REFUSED).client, 1)
             group = SubmitGroupRequest(client=client, seq=seq, commands=commands, unchanged_since=position, check=keys)
-            answer = call(self.submit.SubmitGroup, group)
+            answer = call(self.submit.SubmitGroup, group, REFUSED)
             self._idle.append((client, seq + len(commands)))
             if not answer.HasField("rejected"):
                 return int(answer.index)

@@ -39,7 +39,14 @@ def load() -> None:
         db.execute("delete from latest")
         request = ListRequest(prefix=prefix)
         while True:
-            page = call(tidewater.latest.List, request)
+            try:
+                page = call(tidewater.latest.List, request, grpc.StatusCode.RESOURCE_EXHAUSTED)
+            except grpc.RpcError as error:
+                if error.code() != grpc.StatusCode.ABORTED:
+                    raise
+                db.execute("delete from latest")  # The receiver has restarted, so begin again.
+                request.page = ""
+                continue
             apply(page.commands, page.position.from_index, page.position.epoch, page.position.proof)
             if not page.next_page:
                 return
