@@ -70,3 +70,31 @@ func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestACrowdOfLargeGetsFitsInAReceiversMemory(t *testing.T) {
+	const callers, receiverBytes = 100, 300 << 20
+	processtest.Parallel(t, processtest.LargeCluster)
+	d, ctx := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1", "--latest", ""), testContext(t)
+	file, receiver, keys := devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[1], []string{"a", "b", "c"}
+	writer := must(tidewater.Dial(ctx, file, d.nodes.Addresses(identity.Core)))(t)
+	defer writer.Close()
+	for _, key := range keys {
+		must(writer.SubmitKeyed(ctx, key, make([]byte, tidewater.MaxCommandBytes)))(t)
+	}
+	view := must(tidewater.NewView(tidewater.ViewConfig{Credentials: file, Addresses: []string{receiver.Address()}}))(t)
+	defer view.Close()
+	var crowd sync.WaitGroup
+	for range callers {
+		crowd.Go(func() {
+			if got, _, err := view.Get(ctx, keys...); len(got) != len(keys) {
+				t.Errorf("got %d commands, and %v", len(got), err)
+			}
+		})
+	}
+	crowd.Wait()
+	var excess error
+	if peak := must(must(procfs.NewProc(receiver.PID))(t).NewStatus())(t).VmHWM; peak > receiverBytes {
+		excess = fmt.Errorf("the receiver took %d MiB", peak>>20)
+	}
+	knownbug.Sometimes(t, "A crowd that gets large commands can take a view past 300 MiB", excess)
+}
