@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/tidewater/internal/network/transport"
+	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/stream"
 )
@@ -82,4 +83,47 @@ func TestCommitsGoOnWithinThePromiseWhenAFirewallForgetsAllFlows(t *testing.T) {
 			c.check(0, 1)
 		})
 	}
+}
+
+// impatientFirewall forgets each flow that has carried nothing for some time.
+type impatientFirewall struct {
+	transport.Network
+	after time.Duration
+}
+
+func (f impatientFirewall) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := f.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	var usedAt atomic.Int64
+	usedAt.Store(time.Now().UnixNano())
+	return firewalledConn{conn, func() bool {
+		if time.Since(time.Unix(0, usedAt.Load())) > f.after {
+			return true
+		}
+		usedAt.Store(time.Now().UnixNano())
+		return false
+	}}, nil
+}
+
+// The firewall is quicker than the keep-alives. It spares the control connections, which are never idle.
+func TestTheFirstCommitAfterAPauseIsOnTimeWhenAFirewallForgetsIdleFlows(t *testing.T) {
+	virtual.Run(t, "3 cores", func(t *testing.T) {
+		const forgetAfter = 10 * time.Second
+		wall := impatientFirewall{virtual.Network(t), forgetAfter}
+		c := newClusterOn(t, 3, func(int) transport.Network { return wall })
+		c.net = wall.Network
+		client := c.dial()
+		c.submit(client, 1, 1000)
+		time.Sleep(forgetAfter + 2*time.Second)
+
+		ctx, cancel := context.WithTimeout(t.Context(), stream.DeliveryDeadline)
+		defer cancel()
+		_, err := client.Submit(ctx, []byte("after the pause"))
+		if err != nil && ctx.Err() == nil {
+			t.Fatal(err)
+		}
+		knownbug.Always(t, "A firewall between the cores that forgets idle flows within 15 s holds up commits", err)
+	})
 }
