@@ -68,6 +68,9 @@ func TestAGroupInASessionKeepsItsVerdict(t *testing.T) {
 	equal(t, "the next index", succeeds(t, "", in("third", "c")...), "3\n")
 }
 
+// anyReason is for a client that may send its group again, as while leaders change, and then gets none.
+const anyReason = "rejected: "
+
 func TestAfterARestoreOnlyAKeptPositionWins(t *testing.T) {
 	s := newSite(t)
 	kept := s.positionAfter(2, "a2")
@@ -78,12 +81,11 @@ func TestAfterARestoreOnlyAKeptPositionWins(t *testing.T) {
 	since := func(at tidewater.Position) []string {
 		return []string{"submit", "--dir", s.Dir, "--key", "k", "--unchanged-since", at.String(), "x"}
 	}
-	isRejected(t, "another history", since(undone)...)
+	isRejected(t, anyReason, since(undone)...)
 	succeeds(t, "", since(kept)...)
 }
 
 func TestAfterOldDisksArePutBackOnlyAKeptPositionWins(t *testing.T) {
-	const anyReason = "rejected: " // A client that has sent its group again, as while leaders change, gets none.
 	s := newSite(t)
 	kept := s.positionAfter(2, "a2")
 	var putBack func(devcluster.Node) error
