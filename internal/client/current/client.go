@@ -30,11 +30,12 @@ const (
 	retryAfter  = stream.DeliveryDeadline / 16
 	// roundLimit outlasts a node's own wait for a majority.
 	roundLimit = 2 * stream.DeliveryDeadline
+	maxRounds  = 4
 )
 
 var errNoCore = errors.New("no core is known yet")
 
-// Client asks other nodes. It has one round of asking under way at most, and callers who come meanwhile share the next.
+// Client asks other nodes. It has maxRounds rounds of asking under way at most, and callers who come meanwhile share the next.
 type Client struct {
 	// HTTP is a transport.HTTPClient.
 	HTTP connect.HTTPClient
@@ -50,7 +51,7 @@ type Client struct {
 	mu sync.Mutex // guards the fields below
 	// preferred is asked first. It is the node that answered last.
 	preferred string
-	asking    bool
+	asking    int
 	next      *round // nil while nobody waits for one
 	// renewed, unless nil, has taken the place of HTTP.
 	renewed    *connections
@@ -125,10 +126,10 @@ func (c *Client) join() *round {
 	defer c.mu.Unlock()
 	if c.next == nil {
 		c.next = &round{done: make(chan struct{})}
-	}
-	if !c.asking {
-		c.asking = true
-		go c.runRounds()
+		if c.asking < maxRounds {
+			c.asking++
+			go c.runRounds()
+		}
 	}
 	return c.next
 }
@@ -137,7 +138,9 @@ func (c *Client) runRounds() {
 	for {
 		c.mu.Lock()
 		r := c.next
-		c.next, c.asking = nil, r != nil
+		if c.next = nil; r == nil {
+			c.asking--
+		}
 		c.mu.Unlock()
 		if r == nil {
 			return
