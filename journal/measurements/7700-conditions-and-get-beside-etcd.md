@@ -10,7 +10,7 @@ Series A is of 008299c3. Series B is of 9a302deb, with the same product. In B's 
 | target | Tidewater over etcd's best | |
 |---|---|---|
 | Conditional commits, 3 times | 3.0 to 3.9 from a cache with 4,096 callers; 1.3 with 64; 0.8 to 0.9 after a current `Get` | met only from a cache, with many callers |
-| From Node, twice | 0.7 in A, 0.8 to 0.9 in B; 1.2 to 1.8 times the gRPC client `etcd3` | **missed** |
+| From Node, twice | 0.7 in A, 0.8 to 0.9 in B; 1.2 to 1.7 times the gRPC client `etcd3` | **missed** |
 | A current `Get`, no slower | takes 1.5 to 2.2 times as long | **missed** |
 
 ## Thousands of conditional commits a second
