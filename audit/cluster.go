@@ -184,12 +184,16 @@ func (c *cluster) firstProgram() program {
 	return c.program
 }
 
-// depots are none in a rolling upgrade.
+// depots are none in a rolling upgrade. None is a liar, since callers trust theirs, and the forger calls the cores in a liar's own name.
 func (c *cluster) depots() []string {
 	if c.Earlier != "" || c.noViews {
 		return nil
 	}
-	return c.receivers[:min(3, len(c.receivers))]
+	honest := c.receivers
+	if c.Liars {
+		honest = honest[len(honest)/3:]
+	}
+	return honest[:min(3, len(honest))]
 }
 
 func (c *cluster) target() target {

@@ -152,7 +152,7 @@ func (c *checker) checkLoser(a Attempt, cmd *command) {
 		changed = told >= since.Next && inTime(told) && slices.Contains(since.Keys, c.at[told].first.Key)
 	}
 	// The proof of a position takes the command before it.
-	foreign := since.Undone || c.trimAsked(since.Next, a.Return) || c.aged(since.Next-1, a.Return)
+	foreign := since.Undone || c.trimAsked(since.Next, a.Return) || c.aged(since.Next-1, a.Return) || c.mayBeRenamed(since.Next-1)
 	old := inTime(since.Next + ConditionWindow - 1)
 	caused := map[Reason]bool{Changed: changed, TooOld: old || foreign, OtherHistory: foreign, "": changed || old || foreign}
 	if !caused[a.Rejection.Reason] && !c.CutShort {

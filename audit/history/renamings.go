@@ -16,14 +16,24 @@ func (c *checker) checkRenamings() {
 		}
 		first, hasFirst := c.order[r.First]
 		last, hasLast := c.order[r.Last]
-		ends := func(f Fault) bool { // a time may lead the recorder's by an eighth of the limit
-			return last.Stamp <= f.From+DeliveryLimit/4 && f.From <= first.Stamp+DeliveryLimit && f.Unsettled && c.isBlackout(f)
-		}
-		if !hasFirst || !hasLast || !slices.ContainsFunc(c.History.Faults, ends) {
+		if !hasFirst || !hasLast || !c.inLastMoment(first.Stamp, last.Stamp) {
 			c.breach(KeptEpoch, "indexes %d to %d, ordered from %s to %s, were read in two epochs", r.First, r.Last, clock(first.Stamp), clock(last.Stamp))
 		}
 		c.Renamed = max(c.Renamed, int(r.Last-r.First+1))
 	}
+}
+
+// inLastMoment reports whether an unsettled blackout has closely followed the commands that were ordered between two times.
+func (c *checker) inLastMoment(first, last Time) bool {
+	return slices.ContainsFunc(c.History.Faults, func(f Fault) bool { // a time may lead the recorder's by an eighth of the limit
+		return last <= f.From+DeliveryLimit/4 && f.From <= first+DeliveryLimit && f.Unsettled && c.isBlackout(f)
+	})
+}
+
+// mayBeRenamed reports whether a command may have come back under a new epoch, so that a position after it cannot be proved.
+func (c *checker) mayBeRenamed(index uint64) bool {
+	command, read := c.order[index]
+	return read && c.inLastMoment(command.Stamp, command.Stamp)
 }
 
 // isBlackout reports whether a fault cuts the power of some cores, and so leaves most of them unsure of their disks.
