@@ -69,6 +69,22 @@ func (w *wire) flags(fields ...*bool) {
 	}
 }
 
+// bits is flags in one number, with the first as its lowest bit.
+func (w *wire) bits(fields ...*bool) {
+	var all uint64
+	for i, field := range fields {
+		if *field {
+			all |= 1 << i
+		}
+	}
+	if number(w, &all, 1<<len(fields)-1); w.in == nil {
+		return
+	}
+	for i, field := range fields {
+		*field = all>>i&1 == 1
+	}
+}
+
 // list handles the length of a list and returns it, for the caller to visit the items.
 func list[T any](w *wire, items *[]T, most uint64) int {
 	length := len(*items)

@@ -9,7 +9,7 @@ each link every 2 s, and a handshake every 16 s. The aim is 100 MB, which is 1,1
 
 `rest.go`. A node is idle once ticks have shown no command for 20 s. It stops probing its parents only while all its neighbors are idle too.
 So a block wakes a node, that wakes the probes of its neighbors, and those find a dead parent in one timeout. A parent that carries the ticks is missed after 1.25 s.
-A node of v0.5.0 never says that it is idle, so its links, and its neighbors' probes, are as they were. The flag is the last field of a Status and is left out while false.
+A node of v0.5.0 never says that it is idle, so its links, and its neighbors' probes, are as they were. The flag shares a byte of the Status. At first it was a last field that was left out while false, but a later version's fields were then read in its place, and its nodes were shunned.
 So a fleet with commands sends the same bytes as before.
 
 These were weighed, and not built:
