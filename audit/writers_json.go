@@ -179,7 +179,13 @@ func (w *workload) resend(core string, old history.Attempt) history.Outcome {
 // cores may still need that.
 func (w *workload) trim(random *rand.Rand) {
 	for sleep(w.offering, time.Second+upTo(random, 6*time.Second)) {
-		before := min(w.applied(), w.viewsCanStartAt(pick(random, w.cores)))
+		var published uint64
+		for _, core := range shuffled(random, w.cores) { // One that is down tells of none.
+			if published = w.viewsCanStartAt(core); published > 0 {
+				break
+			}
+		}
+		before := min(w.applied(), published)
 		before -= min(before, 1<<random.IntN(14))
 		trim := history.Trim{Before: before, Call: now(), Guarded: random.IntN(2) == 0}
 		w.write(func(h *history.History) { h.Trims = append(h.Trims, trim) })

@@ -152,9 +152,10 @@ func (c *checker) checkLoser(a Attempt, cmd *command) {
 		changed = told >= since.Next && inTime(told) && slices.Contains(since.Keys, c.at[told].first.Key)
 	}
 	// The proof of a position takes the command before it.
-	foreign := since.Undone || c.trimAsked(since.Next, a.Return) || c.aged(since.Next-1, a.Return) || c.mayBeRenamed(since.Next-1)
+	foreign := since.Undone || c.trimAsked(since.Next, a.Return) || c.aged(since.Next-1, a.Return)
+	unproved := foreign || c.mayBeRenamed(since.Next-1, a.Return)
 	old := inTime(since.Next + ConditionWindow - 1)
-	caused := map[Reason]bool{Changed: changed, TooOld: old || foreign, OtherHistory: foreign, "": changed || old || foreign}
+	caused := map[Reason]bool{Changed: changed, TooOld: old || foreign, OtherHistory: unproved, "": changed || old || unproved}
 	if !caused[a.Rejection.Reason] && !c.CutShort {
 		c.breach(TrueLoser, "%v was rejected by %s as %+v, with the keys %q since %d; their first change is at %d",
 			a.Name, clock(a.Return), a.Rejection, since.Keys, since.Next, c.firstChange(since))

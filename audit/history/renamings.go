@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Renaming is a stretch of indexes that readers got in two epochs. An unsettled blackout may do that to the
 // commands of its last moment. That they are the same commands is for the readings to show.
@@ -16,24 +19,24 @@ func (c *checker) checkRenamings() {
 		}
 		first, hasFirst := c.order[r.First]
 		last, hasLast := c.order[r.Last]
-		if !hasFirst || !hasLast || !c.inLastMoment(first.Stamp, last.Stamp) {
+		if !hasFirst || !hasLast || !c.inLastMoment(first.Stamp, last.Stamp, math.MaxInt64) {
 			c.breach(KeptEpoch, "indexes %d to %d, ordered from %s to %s, were read in two epochs", r.First, r.Last, clock(first.Stamp), clock(last.Stamp))
 		}
 		c.Renamed = max(c.Renamed, int(r.Last-r.First+1))
 	}
 }
 
-// inLastMoment reports whether an unsettled blackout has closely followed the commands that were ordered between two times.
-func (c *checker) inLastMoment(first, last Time) bool {
+// inLastMoment reports whether an unsettled blackout has closely followed the commands that were ordered between two times, and began by a third.
+func (c *checker) inLastMoment(first, last, by Time) bool {
 	return slices.ContainsFunc(c.History.Faults, func(f Fault) bool { // a time may lead the recorder's by an eighth of the limit
-		return last <= f.From+DeliveryLimit/4 && f.From <= first+DeliveryLimit && f.Unsettled && c.isBlackout(f)
+		return last <= f.From+DeliveryLimit/4 && f.From <= min(first+DeliveryLimit, by) && f.Unsettled && c.isBlackout(f)
 	})
 }
 
-// mayBeRenamed reports whether a command may have come back under a new epoch, so that a position after it cannot be proved.
-func (c *checker) mayBeRenamed(index uint64) bool {
+// mayBeRenamed reports whether a command may have come back under a new epoch by some time, so that a position after it cannot be proved.
+func (c *checker) mayBeRenamed(index uint64, by Time) bool {
 	command, read := c.order[index]
-	return read && c.inLastMoment(command.Stamp, command.Stamp)
+	return read && c.inLastMoment(command.Stamp, command.Stamp, by)
 }
 
 // isBlackout reports whether a fault cuts the power of some cores, and so leaves most of them unsure of their disks.

@@ -68,8 +68,14 @@ func TestAGroupInASessionKeepsItsVerdict(t *testing.T) {
 	equal(t, "the next index", succeeds(t, "", in("third", "c")...), "3\n")
 }
 
-// anyReason is for a client that may send its group again, as while leaders change, and then gets none.
-const anyReason = "rejected: "
+// isRejectedAmidChanges allows for a client that sends its group again, as while leaders change, and then gets no reason.
+func isRejectedAmidChanges(t *testing.T, cause string, args ...string) {
+	t.Helper()
+	o := finish(t, program(t, args...), "")
+	if o.status != 3 || o.stdout != "" || !strings.Contains(o.stderr, cause) && !strings.Contains(o.stderr, "when the group was first sent") {
+		t.Errorf("%q: got %+v, want status 3 and %q", args, o, cause)
+	}
+}
 
 func TestAfterARestoreOnlyAKeptPositionWins(t *testing.T) {
 	s := newSite(t)
@@ -81,7 +87,7 @@ func TestAfterARestoreOnlyAKeptPositionWins(t *testing.T) {
 	since := func(at tidewater.Position) []string {
 		return []string{"submit", "--dir", s.Dir, "--key", "k", "--unchanged-since", at.String(), "x"}
 	}
-	isRejected(t, anyReason, since(undone)...)
+	isRejectedAmidChanges(t, "another history", since(undone)...)
 	succeeds(t, "", since(kept)...)
 }
 
@@ -101,12 +107,12 @@ func TestAfterOldDisksArePutBackOnlyAKeptPositionWins(t *testing.T) {
 	since := func(at tidewater.Position, key string) []string {
 		return []string{"submit", "--dir", s.Dir, "--key", key, "--unchanged-since", at.String(), "x"}
 	}
-	isRejected(t, anyReason, since(undone, "k")...)
+	isRejectedAmidChanges(t, "another history", since(undone, "k")...)
 	present := must(s.dial(s.ctx, t).ReadIndex(s.ctx))(t)
 	equal(t, "the index after the present", succeeds(t, "", since(present, "k")...), "3\n")
-	isRejected(t, anyReason, since(undone, "l")...)
-	isRejected(t, anyReason, since(tidewater.Position{Index: undone.Index, Epoch: undone.Epoch}, "l")...)
-	isRejected(t, anyReason, since(kept, "k")...)
+	isRejectedAmidChanges(t, "another history", since(undone, "l")...)
+	isRejectedAmidChanges(t, "another history", since(tidewater.Position{Index: undone.Index, Epoch: undone.Epoch}, "l")...)
+	isRejectedAmidChanges(t, "at index 3", since(kept, "k")...)
 	equal(t, "the index after the kept position", succeeds(t, "", since(kept, "l")...), "4\n")
 }
 
