@@ -107,10 +107,17 @@ func (p *process) publish(ctx context.Context, s stream.Snapshot, state []byte) 
 	p.publishing = slices.Delete(p.publishing, i, i+1)
 	if err == nil {
 		w.After(0, func() { w.lines.acknowledged(p.id, s) })
-	} else if !p.explainsFailedPublication(err, !calm || w.troubledAt >= began) && !p.namesAnotherBranch(err, s.Index, epoch) {
+	} else if !p.explainsFailedPublication(err, !calm || w.troubledAt >= began) && !p.namesAnotherBranch(err, s.Index, epoch) && !p.splitsAGroup(err, s.Index) {
 		w.After(0, func() { w.fail(NoFailure, "core %d fails to publish %+v: %v", p.id, s, err) })
 	}
 	return err
+}
+
+// splitsAGroup reports whether an error rightly refuses an index within a group.
+func (p *process) splitsAGroup(err error, index uint64) bool {
+	return errors.Is(err, publish.ErrInvalid) && slices.ContainsFunc(p.w.check.blocks, func(b stream.Block) bool {
+		return b.FirstIndex <= index && index < b.NextIndex() && b.CheckEnd(index) != nil
+	})
 }
 
 // namesAnotherBranch reports whether an error rightly says that a command is not of an epoch. A core that is behind guesses that.
