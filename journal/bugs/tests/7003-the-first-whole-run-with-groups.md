@@ -9,3 +9,13 @@ The long tests ran on a machine that lost half of its time, with a load of 350.
 | A loser was told "other history" without a restore | Its position followed a command that a blackout had renamed. That is a stated limit, which the checker lacked | It is allowed only after a command of an unsettled blackout's last moment |
 | Commands of over 2 s before a blackout were renamed | By the log, they were the last before it, and the recorder itself stalled for over 3 s. I did not trace it further | Unchanged |
 | The lab's two machines were not up in time | The load | Unchanged |
+
+Later runs showed three more.
+
+| failure | cause | now |
+|---|---|---|
+| The simulator's publishers were refused within a group | The refusal is new, and right | The check expects it where its own blocks have such a group |
+| The manual's links failed in `node_modules` | CI installed packages into the tree | It checks types in a copy |
+| `TestTheRetentionKeepsTheLastSnapshotWhileLaterOnesCannotBeStored`: a writer reported block 8, which the archive lacked | **Not traced.** It did not repeat in 12 s on eight processors. My guess is that the archive's retention deleted the block between its copy and the report | Unchanged, and open |
+
+The examples' tests of leaving a hung or stalled node went with the code that did so. The receiver now fails over, and internal/apps/gateway has those tests.
