@@ -20,7 +20,7 @@ func (k *Keeper) inheritSnapshot(ctx context.Context) {
 		if err == nil {
 			_, err = k.place(ctx, subscribe.Position{Index: old.Index + 1, Epoch: k.readers(old).Epoch})
 		}
-		if err == nil {
+		if err == nil || errors.Is(err, errEndUnknown) { // Format 2 had no groups.
 			err = k.decide(ctx, metadata.Inherit{Snapshot: old})
 		}
 		if history.Refuses(err) || errors.Is(err, publish.ErrAhead) {

@@ -68,13 +68,19 @@ func (k *Keeper) countHolders(ctx context.Context, s metadata.Snapshot) error {
 	return nil
 }
 
+// errEndUnknown refuses a snapshot only at this core, and only for now.
+var errEndUnknown = errors.New("this core cannot tell whether the snapshot ends within a group")
+
 // Place returns the branch and the proof for a snapshot before a position, unless that is not in the log's history,
-// or lies within a group. The log must hold a barrier that was proposed since the position was read.
+// or may lie within a group. The log must hold a barrier that was proposed since the position was read.
 func Place(log *store.Log, next subscribe.Position) (none metadata.Snapshot, _ error) {
-	block := blockAt(log, next.Index-1)
+	block, unread := blockAt(log, next.Index-1)
 	placed, err := placeInHistory(log, next, block.Proof())
 	if err != nil {
 		return none, err
+	}
+	if unread != nil && !isBetweenGroups(log, next.Index, unread) {
+		return none, fmt.Errorf("%w: %w", errEndUnknown, unread)
 	}
 	if err := block.CheckEnd(next.Index - 1); err != nil {
 		return none, fmt.Errorf("%w: %w", publish.ErrInvalid, err)
@@ -115,12 +121,22 @@ func placeInHistory(log *store.Log, next subscribe.Position, logged stream.Proof
 	return placed, nil
 }
 
-// blockAt returns a command's block, or the zero one if the log cannot give that.
-func blockAt(log *store.Log, index uint64) stream.Block {
+// blockAt returns a command's block, or the zero one with an error.
+func blockAt(log *store.Log, index uint64) (stream.Block, error) {
 	number, err := log.FindBlock(index)
 	if err != nil {
-		return stream.Block{}
+		return stream.Block{}, err
 	}
-	block, _ := log.ReadBlock(number)
-	return block
+	block, err := log.ReadBlock(number)
+	if err != nil {
+		return stream.Block{}, err
+	}
+	return block, nil
+}
+
+// isBetweenGroups reports whether that is known of a position without the block before it, which unread has kept from
+// being read. No group spans two blocks.
+func isBetweenGroups(log *store.Log, next uint64, unread error) bool {
+	damage, damaged := errors.AsType[*store.DamageError](unread)
+	return log.Last().Format < stream.Format7 || next == log.Oldest().FirstIndex || damaged && next == damage.Hole.Indexes.Next
 }

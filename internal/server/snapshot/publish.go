@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,11 +56,11 @@ func (k *Keeper) check(ctx context.Context, a Heading) (none metadata.Snapshot, 
 		return none, err
 	}
 	placed, err := k.place(ctx, subscribe.Position{Index: index + 1, Epoch: a.GetEpoch(), Proof: a.GetProof()})
-	if err != nil {
+	if err != nil && !errors.Is(err, errEndUnknown) { // That yields to a refusal which every core would give, as after a trim.
 		return none, err
 	}
 	s := stream.Snapshot{Application: application, Index: index}
-	return placed, k.explain(k.admitting().AdmitsIndex(application, index).Err(), s)
+	return placed, cmp.Or(k.explain(k.admitting().AdmitsIndex(application, index).Err(), s), err)
 }
 
 // admitting returns the state that says whether there is a place for a snapshot.
