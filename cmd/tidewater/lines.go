@@ -12,6 +12,7 @@ import (
 	"iter"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater.example/tidewater"
+	v1 "tidewater.example/tidewater/api/tidewater/v1"
 	"tidewater.example/tidewater/internal/base/wake"
 	"tidewater.example/tidewater/internal/client/submit"
 	"tidewater.example/tidewater/internal/network/identity"
@@ -152,13 +154,18 @@ func withoutBlankEnd(lines iter.Seq2[[]byte, error]) iter.Seq2[[]byte, error] {
 type keyed struct {
 	key  string
 	data []byte
+	// index and groupEnd are those of a line of tail --json that is of a group.
+	index, groupEnd uint64
+	// group has the commands that go together with this one, which is at place among them. keepGroups sets both.
+	group *v1.SubmitGroupRequest
+	place int
 }
 
 // withKey gives all commands one key.
 func withKey(key string, commands iter.Seq2[[]byte, error]) iter.Seq2[keyed, error] {
 	return func(yield func(keyed, error) bool) {
 		for data, err := range commands {
-			if !yield(keyed{key, data}, err) {
+			if !yield(keyed{key: key, data: data}, err) {
 				return
 			}
 		}
@@ -173,9 +180,10 @@ func commandsOfJSON(r io.Reader, key string) iter.Seq2[keyed, error] {
 				continue
 			}
 			var command struct {
-				Index json.RawMessage
-				Key   string
-				Data  []byte
+				Index    json.RawMessage
+				GroupEnd uint64 `json:"group_end"`
+				Key      string
+				Data     []byte
 			}
 			if err == nil && (json.Unmarshal(line, &command) != nil || !utf8.Valid(line) || command.Data == nil) {
 				err = fmt.Errorf(`%.40q is not JSON in UTF-8, with "data" in base64 and any "key" as text, as tail --json prints`, line)
@@ -186,7 +194,11 @@ func commandsOfJSON(r io.Reader, key string) iter.Seq2[keyed, error] {
 			if err == nil && command.Index != nil && strings.HasPrefix(command.Key, stream.LeasePrefix) {
 				err = errLeaseAgain
 			}
-			if !yield(keyed{cmp.Or(command.Key, key), command.Data}, err) || err != nil {
+			read := keyed{key: cmp.Or(command.Key, key), data: command.Data, groupEnd: command.GroupEnd}
+			if read.groupEnd != 0 {
+				read.index, _ = strconv.ParseUint(string(command.Index), 10, 64) // Without one, its group is not whole.
+			}
+			if !yield(read, err) || err != nil {
 				return
 			}
 		}

@@ -30,7 +30,7 @@ const maxReportedFailures = 3
 type submitCommand struct {
 	clusterFlags
 	Timeout time.Duration `help:"Give up after this long without any answer; 0 never does." default:"1m"`
-	JSON    bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data, under its key."`
+	JSON    bool          `help:"Standard input is what \"tail --json\" printed: submit each line's data, under its key, and each group as a group."`
 	Key     argument      `help:"The commands' key, of up to 255 bytes. With --json, that of the lines that have none." placeholder:"KEY"`
 	groupFlags
 	sessionFlags
@@ -142,10 +142,14 @@ func (c *submitCommand) input(ctx context.Context, credentialsFile string) (iter
 		return withKey(key, arguments(c.Commands)), nil
 	}
 	read := func(r io.Reader) iter.Seq2[keyed, error] {
-		if c.JSON {
+		switch {
+		case !c.JSON:
+			return withKey(key, withoutBlankEnd(lines(r)))
+		case c.grouped():
 			return commandsOfJSON(r, key)
+		default:
+			return keepGroups(commandsOfJSON(r, key))
 		}
-		return withKey(key, withoutBlankEnd(lines(r)))
 	}
 	if c.grouped() { // It is read whole anyway.
 		return read(&pipedInput{ctx: ctx, Reader: os.Stdin}), nil
@@ -162,7 +166,7 @@ var errAllSent = errors.New("all commands were sent")
 // send returns why it stopped. It stops at a command that is refused at once, so
 // that each line of output belongs to the same line of input.
 func (s *submission) send(ctx context.Context, commands iter.Seq2[keyed, error]) error {
-	var read uint64
+	var read, skipped uint64
 	earlier, err := s.client.Earlier()
 	if err != nil {
 		return err
@@ -172,17 +176,32 @@ func (s *submission) send(ctx context.Context, commands iter.Seq2[keyed, error])
 		switch line := read; {
 		case err != nil:
 		case earlier.Left():
+			skipped++
 			err = earlier.Skip(command.key, command.data)
-		default:
+		case command.group == nil:
 			s.sent.Add(1)
 			done := func(r tidewater.Result) { s.results <- numberedResult{line, r} }
 			err = s.client.SendKeyed(ctx, command.key, command.data, done)
+		case command.place == 0:
+			err = s.sendGroup(ctx, line, command.group)
+		case line == skipped+1:
+			err = errors.New("the session has the first commands of its group without the rest; use another name")
 		}
 		if err != nil {
 			return fmt.Errorf("command %d, and any after it: %w", read, err)
 		}
 	}
 	return cmp.Or(earlier.End(), errAllSent)
+}
+
+// sendGroup gives a result to each of a group's lines.
+func (s *submission) sendGroup(ctx context.Context, firstLine uint64, group *v1.SubmitGroupRequest) error {
+	s.sent.Add(int64(len(group.Commands)))
+	return s.client.SendGroup(ctx, group, func(r tidewater.Result) {
+		for i := range uint64(len(group.Commands)) {
+			s.results <- numberedResult{firstLine + i, tidewater.Result{Index: r.Index + i, Err: r.Err}}
+		}
+	})
 }
 
 // print prints results until there are no more. It stops the sending at the
@@ -242,7 +261,7 @@ func (f *failures) report(to io.Writer, answered int64) error {
 	return fmt.Errorf("%d of %d commands were refused or left unknown", f.count, answered)
 }
 
-// argument is a command or a key as it was given. In a plain string, the parser replaces what is not UTF-8.
+// argument is a command or a key as it was given. A plain string must be UTF-8.
 type argument string
 
 func (a *argument) Decode(ctx *kong.DecodeContext) error {

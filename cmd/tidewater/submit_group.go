@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,6 +97,68 @@ func addCommands(group *v1.SubmitGroupRequest, commands iter.Seq2[keyed, error])
 		group.Commands = append(group.Commands, &v1.KeyedCommand{Key: command.key, Data: bytes.Clone(command.data)})
 	}
 	return submit.CheckGroup(group)
+}
+
+// keepGroups holds back the lines of a group until it has the last, and fails in place of the first if some are missing.
+// Only that a group's first lines were left out cannot be seen.
+func keepGroups(commands iter.Seq2[keyed, error]) iter.Seq2[keyed, error] {
+	return func(yield func(keyed, error) bool) {
+		var held []keyed
+		for command, err := range commands {
+			if err == nil && len(held) == 0 && command.groupEnd == 0 {
+				if !yield(command, nil) {
+					return
+				}
+				continue
+			}
+			held = append(held, command)
+			if err = cmp.Or(err, checkUnbroken(held)); err != nil {
+				yield(keyed{}, err)
+				return
+			}
+			if command.index == command.groupEnd {
+				if !yieldGroup(held, yield) {
+					return
+				}
+				held = nil
+			}
+		}
+		if len(held) > 0 {
+			yield(keyed{}, partOfAGroup(held[0]))
+		}
+	}
+}
+
+// checkUnbroken accepts the last of some lines, of which the first is of a group.
+func checkUnbroken(held []keyed) error {
+	first, last := held[0], held[len(held)-1]
+	if first.index == 0 || first.groupEnd-first.index >= tidewater.MaxGroupCommands ||
+		last.groupEnd != first.groupEnd || last.index != first.index+uint64(len(held)-1) {
+		return partOfAGroup(first)
+	}
+	return nil
+}
+
+func partOfAGroup(first keyed) error {
+	return fmt.Errorf("the input lacks a part of the group that ends at index %d; give all its lines, in order and with their \"index\", "+
+		"or remove \"group_end\" to submit them one by one", first.groupEnd)
+}
+
+func yieldGroup(held []keyed, yield func(keyed, error) bool) bool {
+	group := new(v1.SubmitGroupRequest)
+	for _, command := range held {
+		group.Commands = append(group.Commands, &v1.KeyedCommand{Key: command.key, Data: command.data})
+	}
+	if err := submit.CheckGroup(group); err != nil {
+		yield(keyed{}, err)
+		return false
+	}
+	for place, command := range held {
+		if command.group, command.place = group, place; !yield(command, nil) {
+			return false
+		}
+	}
+	return true
 }
 
 // submitGroup prints the group's indexes, unless an earlier run of the session has got its verdict.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -51,6 +53,38 @@ func TestSubmitTogether(t *testing.T) {
 	isRejected(t, "at index 1", with("--unchanged-since", beginning, "--check", "z", "--check", "a,b", "lost", "too")...)
 	equal(t, "the next indexes", succeeds(t, "", with("--together", "3", "4")...), "3\n4\n")
 	equal(t, "the log", succeeds(t, "", "tail", "--dir", dir, "--count", "4"), "1\n2\n3\n4\n")
+}
+
+func TestSubmitKeepsTheGroupsThatTailPrints(t *testing.T) {
+	dir := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "0").dir
+	with := func(args ...string) []string { return append([]string{"submit", "--dir", dir}, args...) }
+	for _, args := range [][]string{{"a"}, {"--together", "b", "c", "d"}, {"--together", "e", "f"}, {"g"}} {
+		succeeds(t, "", with(args...)...)
+	}
+	saved := succeeds(t, "", "tail", "--dir", dir, "--json", "--count", "7")
+	line := strings.SplitAfter(saved, "\n")
+	for _, broken := range []string{
+		line[1] + line[2], line[1] + line[3], line[1] + line[2] + line[4], line[1] + line[2] + line[6], `{"group_end":4,"data":""}`,
+	} {
+		fails(t, "lacks a part of the group that ends at index 4", broken, with("--json")...)
+	}
+	equal(t, "the indexes", succeeds(t, saved, with("--json", "--session", "copy")...), "8\n9\n10\n11\n12\n13\n14\n")
+	var got []string
+	for line := range strings.Lines(succeeds(t, "", "tail", "--dir", dir, "--json", "--from", "8", "--count", "7")) {
+		var command struct {
+			GroupEnd uint64 `json:"group_end"`
+			Data     []byte
+		}
+		if err := json.Unmarshal([]byte(line), &command); err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, fmt.Sprint(string(command.Data), command.GroupEnd))
+	}
+	equal(t, "the copies, with their groups' ends", strings.Join(got, " "), "a0 b11 c11 d11 e13 f13 g0")
+	equal(t, "a second run", succeeds(t, saved+line[4]+line[5], with("--json", "--session", "copy")...), "15\n16\n")
+	succeeds(t, "", with("--session", "split", "a", "b")...)
+	fails(t, "without the rest", saved, with("--json", "--session", "split")...)
+	equal(t, "the next index", succeeds(t, "", with("h")...), "19\n")
 }
 
 func TestAGroupInASessionKeepsItsVerdict(t *testing.T) {
@@ -120,6 +154,8 @@ func TestAnUpgradedClusterTakesGroupsOnceItIsFinalized(t *testing.T) {
 	forEachFrozen(t, func(t *testing.T, f *frozen) {
 		defer f.serve("data")()
 		fails(t, "tidewater finalize", "", f.as("app", "submit", "--together", "a", "b")...)
+		const exported = `{"index":1,"group_end":2,"data":""}` + "\n" + `{"index":2,"group_end":2,"data":""}` + "\n" + `{"index":3,"data":""}`
+		fails(t, "tidewater finalize", exported, f.as("app", "submit", "--json")...)
 		f.run("operator", "finalize", "--yes")
 		equal(t, "the group's indexes", f.run("app", "submit", "--together", "a", "b"), "18\n19\n")
 		isRejected(t, "too old", f.as("app", "submit", "--key", "new", "--unchanged-since", "1.0.", "a")...)
