@@ -121,6 +121,7 @@ func newParser(ctx context.Context, line *commandLine) *kong.Kong {
 		kong.Vars{"version": "tidewater " + version.String()},
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
 		kong.KindMapper(reflect.Bool, switchMapper{}),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeText)),
 		decimal.Flags(),
 		kong.Configuration(readConfigFile),
 		kong.BindTo(ctx, (*context.Context)(nil)),

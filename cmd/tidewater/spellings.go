@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"reflect"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
@@ -30,6 +31,14 @@ func (switchMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) error 
 		return fmt.Errorf("%q is not true, yes, on, false, no or off", word)
 	}
 	return nil
+}
+
+// decodeText reads a plain string. The parser's own mapper puts U+FFFD in place of what is not UTF-8, and so names another key or file.
+func decodeText(ctx *kong.DecodeContext, target reflect.Value) error {
+	if text, ok := ctx.Scan.Peek().Value.(string); ok && !utf8.ValidString(text) {
+		return fmt.Errorf("%.60q is not UTF-8", text)
+	}
+	return ctx.Scan.PopValueInto("string", target.Addr().Interface())
 }
 
 // logLevel also takes "warning".

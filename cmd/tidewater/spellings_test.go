@@ -27,3 +27,15 @@ func TestAListOfNamesFromWindows(t *testing.T) {
 		equal(t, "names", fmt.Sprintf("%q", line.Expect.Names), want)
 	}
 }
+
+func TestAnArgumentThatIsNotUTF8NamesNoOtherKey(t *testing.T) {
+	for _, args := range [][]string{
+		{"get"}, {"list"}, {"tail", "--key"}, {"export", "--key"}, {"dev", "--latest"}, {"receiver", "--latest"}, {"issue", "client", "app", "--allow"},
+	} {
+		_, err := newParser(t.Context(), new(commandLine)).Parse(append(args, "M\xfchlheim"))
+		contains(t, fmt.Sprint(args), fmt.Sprint(err), `"M\xfchlheim" is not UTF-8`)
+	}
+	var line commandLine
+	must(newParser(t.Context(), &line).Parse([]string{"get", "Mü\ufffd"}))(t)
+	equal(t, "a key in UTF-8", line.Get.Key, "Mü\ufffd")
+}
