@@ -52,6 +52,18 @@ func python(t *testing.T) example {
 	return run
 }
 
+// java compiles the examples, and any further files.
+func java(t *testing.T, further ...string) example {
+	const gson = "/usr/share/java/gson.jar"
+	needs(t, "javac")
+	if _, err := os.Stat(gson); err != nil {
+		t.Skip("needs libgoogle-gson-java, which .ci/run installs")
+	}
+	classes, sources := t.TempDir(), append(must(filepath.Glob("../../examples/java/*.java"))(t), further...)
+	commandOf(t, nil, "javac", "-Xlint:all,-path", "-Werror", "-cp", gson, "-d", classes).prints(t, "", sources...)
+	return commandOf(t, []string{"LC_ALL=C.UTF-8"}, "java", "-cp", gson+":"+classes)
+}
+
 func (e example) with(first ...string) example {
 	return func(args ...string) *exec.Cmd { return e(slices.Concat(first, args)...) }
 }
@@ -63,16 +75,7 @@ func inEachLanguage(t *testing.T, test func(t *testing.T, dispatcher example)) {
 			return commandOf(t, nil, "node", "../../examples/node/dispatch.mjs")
 		},
 		"python": func(t *testing.T) example { return python(t).with("../../examples/python/dispatch.py") },
-		"java": func(t *testing.T) example {
-			const gson = "/usr/share/java/gson.jar"
-			needs(t, "javac")
-			if _, err := os.Stat(gson); err != nil {
-				t.Skip("needs libgoogle-gson-java, which .ci/run installs")
-			}
-			classes, sources := t.TempDir(), must(filepath.Glob("../../examples/java/*.java"))(t)
-			commandOf(t, nil, "javac", "-Xlint:all,-path", "-Werror", "-cp", gson, "-d", classes).prints(t, "", sources...)
-			return commandOf(t, []string{"LC_ALL=C.UTF-8"}, "java", "-cp", gson+":"+classes, "Dispatch")
-		},
+		"java":   func(t *testing.T) example { return java(t).with("Dispatch") },
 	} {
 		t.Run(language, func(t *testing.T) {
 			processtest.Parallel(t, processtest.SmallCluster)
@@ -118,6 +121,7 @@ type fickleReceiver struct {
 	mu     sync.Mutex
 	reads  uint64
 	lists  int
+	opens  int
 	groups []string
 }
 
@@ -161,6 +165,16 @@ func (*fickleReceiver) Register(context.Context, *connect.Request[v1.RegisterReq
 	return connect.NewResponse(&v1.RegisterResponse{Client: 7}), nil
 }
 
+// Open finds that the session's turn has changed. It gives in to a repeat, so that such a client ends.
+func (r *fickleReceiver) Open(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenResponse], error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.opens++; r.opens == 1 {
+		return nil, connect.NewError(connect.CodeAborted, nil)
+	}
+	return connect.NewResponse(new(v1.OpenResponse)), nil
+}
+
 func (r *fickleReceiver) SubmitGroup(_ context.Context, req *connect.Request[v1.SubmitGroupRequest]) (*connect.Response[v1.SubmitGroupResponse], error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -187,6 +201,33 @@ func TestExamplesReadAgainAfterAnOldPositionAndRepeatWhatIsUnknown(t *testing.T)
 		defer receiver.mu.Unlock()
 		equal(t, "its groups", strings.Join(receiver.groups, ", "), "7/1 since 1.9.p, 7/4 since 2.9.p, 7/4 since 2.9.p, 7/4 since 2.9.p")
 	})
+}
+
+// nodeScript runs with the example's client in the variable client.
+func nodeScript(t *testing.T, script string) example {
+	needs(t, "node")
+	return commandOf(t, nil, "node", "--input-type=module", "--eval", `import { Tidewater } from "../../examples/node/tidewater.mjs";
+		const client = new Tidewater(...process.argv.slice(-2));`+script)
+}
+
+func TestExamplesDoNotRepeatAnAbortedOpen(t *testing.T) {
+	for language, build := range map[string]func(*testing.T) example{
+		"node": func(t *testing.T) example { return nodeScript(t, `await client.call("SubmitService/Open", {});`) },
+		"java": func(t *testing.T) example { return java(t, "testdata/Open.java").with("Open") },
+	} {
+		t.Run(language, func(t *testing.T) {
+			processtest.Parallel(t, processtest.SmallCluster)
+			o := finish(t, build(t)(new(fickleReceiver).serve(t)), "")
+			if o.status != 1 || !strings.Contains(o.stderr, `SubmitService/Open: {"code":"aborted"`) {
+				t.Errorf("got %+v, want the call's failure", o)
+			}
+		})
+	}
+}
+
+func TestTheNodeExampleMakesNoTLSContextForAConnection(t *testing.T) {
+	nodeScript(t, `(await import("node:tls")).default.createSecureContext = () => process.exit(2);
+		await client.get(["a"]);`).with(new(fickleReceiver).serve(t)).prints(t, "")
 }
 
 func TestTheDepotOnSQLiteListsAgainIfItsReceiverRestarts(t *testing.T) {

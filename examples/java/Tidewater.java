@@ -85,8 +85,8 @@ class Tidewater {
         continue;
       }
       if (response.statusCode() == 200) return gson.fromJson(response.body(), JsonObject.class);
-      // This refuses only one attempt, so an earlier one may yet be committed.
-      var refused = response.statusCode() == 409 && method.startsWith("SubmitService/")
+      // This refuses only one attempt, so an earlier one may yet be committed. An Open must begin again with Prepare.
+      var refused = response.statusCode() == 409 && method.startsWith("SubmitService/") && !method.equals("SubmitService/Open")
           && gson.fromJson(response.body(), JsonObject.class).get("code").getAsString().equals("aborted");
       if (response.statusCode() != 503 && !refused) throw new IOException(method + ": " + response.body());
     }

@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
+import { createSecureContext } from "node:tls";
 
 /** @typedef {{fromIndex?: string, epoch?: string, proof?: string}} Position */
 /** @typedef {Map<string, string>} Values */
@@ -14,7 +15,8 @@ export class Tidewater {
   /** @param {string} credentials a client's file @param {string} receiver host:port */
   constructor(credentials, receiver) {
     const pem = readFileSync(credentials);
-    this.agent = new Agent({ cert: pem, key: pem, ca: pem, servername: "node.tidewater.internal", keepAlive: true });
+    const secureContext = createSecureContext({ cert: pem, key: pem, ca: pem }); // or else each connection makes its own
+    this.agent = new Agent({ secureContext, servername: "node.tidewater.internal", keepAlive: true });
     this.receiver = receiver;
   }
 
@@ -49,8 +51,8 @@ export class Tidewater {
     for (; ; await sleep(100)) {
       const [status, answer] = await this.#post(method, JSON.stringify(body));
       if (status === 200) return JSON.parse(answer);
-      // This refuses only one attempt, so an earlier one may yet be committed.
-      const refused = status === 409 && method.startsWith("SubmitService/") && JSON.parse(answer).code === "aborted";
+      // This refuses only one attempt, so an earlier one may yet be committed. An Open must begin again with Prepare.
+      const refused = status === 409 && method.startsWith("SubmitService/") && method !== "SubmitService/Open" && JSON.parse(answer).code === "aborted";
       if (status !== 503 && !refused) throw new Error(`${method}: ${answer}`);
     }
   }
