@@ -19,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/network/identity"
 	"tidewater.example/tidewater/internal/network/revocation"
 	"tidewater.example/tidewater/internal/stream"
+	"tidewater.example/tidewater/replica"
 )
 
 // newest describes the newest snapshot of the line. It is zero if there is none.
@@ -57,7 +58,18 @@ func (s *Server) keepPublishing(v *view, receiver *tidewater.Receiver) {
 		if wake.After(v.life, pause-rand.N(pause/8+1)) != nil {
 			return
 		}
+		if err == nil && seen.index > 0 && !seen.prefixes.coverAll(s.prefixes) {
+			s.awaitCommandAfter(v, seen.index)
+		}
 	}
+}
+
+// awaitCommandAfter waits for an index that a wider snapshot can have, for a period at most.
+func (s *Server) awaitCommandAfter(v *view, index uint64) {
+	ctx, cancel := context.WithTimeout(v.life, s.config.PublishEvery)
+	defer cancel()
+	s.config.Logger.Info("a snapshot with all of --latest needs a command after the last snapshot", "index", index)
+	_ = v.replica.Await(ctx, func(p replica.Progress) bool { return p.Next.Index > index+1 }) // The next look meets any failure.
 }
 
 // publishIfDue returns the newest snapshot that it knows of. before is what it returned the last time.

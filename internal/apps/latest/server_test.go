@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -92,7 +93,7 @@ func (s stage) start(config Config) depot {
 	if config.Dir == "" {
 		config.Dir = s.t.TempDir()
 	}
-	config.Application, config.PublishEvery, config.Logger = Name, cmp.Or(config.PublishEvery, 50*time.Millisecond), quiet
+	config.Application, config.PublishEvery, config.Logger = Name, cmp.Or(config.PublishEvery, 50*time.Millisecond), cmp.Or(config.Logger, quiet)
 	server := must(New(config))(s.t)
 	serve := func(c *receiver.Config) { c.Services = []receiver.Service{server} }
 	d := depot{stage: s, receiver: must(tidewater.StartReceiver(s.ctx, s.ReceiverConfig(fmt.Sprint("depot-", depots.Add(1))), serve))(s.t)}
@@ -370,6 +371,33 @@ func TestAWiderPublisherReplacesASnapshotAfterTheNextCommand(t *testing.T) {
 	wide.expect("b/", "b/1", "1")
 	time.Sleep(time.Second) // for its first look; the test passes also without that
 	wide.awaitPublished(s.submit("b/2", "2"))
+}
+
+// listener hears the messages of a log.
+type listener func(string)
+
+func (l listener) Write(line []byte) (int, error) {
+	l(string(line))
+	return len(line), nil
+}
+
+func TestAWiderPublisherRestsUntilACommandOfAnyKey(t *testing.T) {
+	s := newStage(t)
+	narrow := s.publisher("a/")
+	narrow.awaitPublished(s.submit("b/1", "1"))
+	narrow.stop()
+	var looks atomic.Int32
+	logger := slog.New(slog.NewTextHandler(listener(func(line string) {
+		if strings.Contains(line, "needs a command") {
+			looks.Add(1)
+		}
+	}), nil))
+	wide := s.start(Config{Prefixes: []string{"a/", "b/"}, Credentials: s.File(identity.Client, "publisher"), PublishEvery: time.Hour, Logger: logger})
+	s.eventually("its first look", func() bool { return looks.Load() > 0 })
+	if time.Sleep(3 * time.Second); looks.Load() > 1 {
+		t.Errorf("it has looked %d times in a quiet stream", looks.Load())
+	}
+	wide.awaitPublished(s.submit("other", "x"))
 }
 
 func TestADiskThatFailsCostsOnlyTheView(t *testing.T) {
