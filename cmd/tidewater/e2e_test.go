@@ -112,7 +112,11 @@ type fleet struct{ *devcluster.Cluster }
 // startFleet gives its nodes the program as users build it: under the race detector, 27 of
 // them would take more than two processors just to stay in touch.
 func startFleet(ctx context.Context, t *testing.T, cores, receivers int) fleet {
-	config := devcluster.Config{Dir: t.TempDir(), Program: processtest.Program(t), Cores: cores, Receivers: &receivers}
+	return startFleetOf(ctx, t, devcluster.Config{Cores: cores, Receivers: &receivers})
+}
+
+func startFleetOf(ctx context.Context, t *testing.T, config devcluster.Config) fleet {
+	config.Dir, config.Program = t.TempDir(), processtest.Program(t)
 	f := fleet{must(devcluster.Start(config))(t)}
 	t.Cleanup(func() {
 		f.Stop()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/knownbug"
+	"tidewater.example/tidewater/internal/rigs/long"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
 )
 
@@ -72,18 +74,52 @@ func TestACrowdOfReadersFitsInAReceiversMemory(t *testing.T) {
 }
 
 func TestACrowdOfLargeGetsFitsInAReceiversMemory(t *testing.T) {
-	const callers, receiverBytes = 100, 300 << 20
 	processtest.Parallel(t, processtest.LargeCluster)
-	d, ctx := startDev(t, t.TempDir(), "--cores", "1", "--receivers", "1", "--latest", ""), testContext(t)
-	file, receiver, keys := devcluster.CredentialsFile(d.dir, devcluster.Client), d.nodes[1], []string{"a", "b", "c"}
-	writer := must(tidewater.Dial(ctx, file, d.nodes.Addresses(identity.Core)))(t)
+	knownbug.Sometimes(t, "A crowd that gets large commands can take a view past 300 MiB", excessOfLargeGets(t))
+}
+
+func TestLargeGetsThatStallHoldUpNobodyAndFitOnTwoProcessors(t *testing.T) {
+	long.Test(t)
+	processtest.Program(t) // which is built with all processors
+	t.Setenv("GOMAXPROCS", "2")
+	if err := excessOfLargeGets(t); err != nil {
+		t.Error(err)
+	}
+}
+
+// excessOfLargeGets has a crowd get 3 MiB each while another has stalled, and fails if the receiver passes 300 MiB.
+func excessOfLargeGets(t *testing.T) error {
+	const callers, receiverBytes = 100, 300 << 20
+	ctx := testContext(t)
+	f := startFleetOf(ctx, t, devcluster.Config{Cores: 1, Receivers: new(1), Latest: []string{""}}) // The race detector would multiply its memory.
+	file, receiver, keys := devcluster.CredentialsFile(f.Dir, devcluster.Client), f.Nodes[1], []string{"a", "b", "c"}
+	writer := must(tidewater.Dial(ctx, file, f.Nodes.Addresses(identity.Core)))(t)
 	defer writer.Close()
 	for _, key := range keys {
 		must(writer.SubmitKeyed(ctx, key, make([]byte, tidewater.MaxCommandBytes)))(t)
 	}
 	view := must(tidewater.NewView(tidewater.ViewConfig{Credentials: file, Addresses: []string{receiver.Address()}}))(t)
 	defer view.Close()
+	if _, _, err := view.Get(ctx, "none"); err != nil { // A local read then has the commands.
+		t.Fatal(err)
+	}
+	credentials := must(identity.Load(file))(t)
 	var crowd sync.WaitGroup
+	for range callers { // These ask over JSON, and stall.
+		client := transport.HTTPClientUntil(ctx, credentials, nil, identity.Receiver)
+		client.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 64 << 10
+		url, body := receiver.API+tidewaterv1connect.LatestServiceGetProcedure, `{"keys": ["a", "b", "c"], "local": true}`
+		crowd.Go(func() {
+			response, err := client.Post(url, "application/json", strings.NewReader(body))
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			t.Cleanup(func() { _ = response.Body.Close() })
+			equal(t, "the status", response.StatusCode, http.StatusOK)
+		})
+	}
+	crowd.Wait()
 	for range callers {
 		crowd.Go(func() {
 			if got, _, err := view.Get(ctx, keys...); len(got) != len(keys) {
@@ -92,9 +128,8 @@ func TestACrowdOfLargeGetsFitsInAReceiversMemory(t *testing.T) {
 		})
 	}
 	crowd.Wait()
-	var excess error
 	if peak := must(must(procfs.NewProc(receiver.PID))(t).NewStatus())(t).VmHWM; peak > receiverBytes {
-		excess = fmt.Errorf("the receiver took %d MiB", peak>>20)
+		return fmt.Errorf("the receiver took %d MiB", peak>>20)
 	}
-	knownbug.Sometimes(t, "A crowd that gets large commands can take a view past 300 MiB", excess)
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 	"tidewater.example/tidewater/internal/node"
 	"tidewater.example/tidewater/internal/node/progress"
+	"tidewater.example/tidewater/internal/server/subscriptions"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -34,6 +35,8 @@ const (
 	maxLists = 32
 )
 
+var errTooMuch = errors.New("the commands of these keys do not fit in an answer of 4 MiB: ask for fewer at a time")
+
 var errOtherView = errors.New("the page is of another receiver, or of a view that was since restarted or rebuilt: list again from the first page")
 
 // Mount serves LatestService on a node, which is then ready only while the view is whole.
@@ -42,7 +45,7 @@ func (s *Server) Mount(n *node.Node, toCores transport.Network, _ *progress.Boar
 	n.Describe(s.describe)
 	path, handler := tidewaterv1connect.NewLatestServiceHandler(service{s},
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt), rpc.StrictJSON())
-	n.Mount(path, handler, rpc.Access{Roles: identity.ReadingRoles()})
+	n.Mount(path, subscriptions.WithOutlets(handler), rpc.Access{Roles: identity.ReadingRoles()})
 	n.Mount(tidewaterv1connect.LatestServiceListProcedure, handler, rpc.Access{Roles: identity.ReadingRoles(), MaxCalls: maxLists})
 }
 
@@ -108,6 +111,23 @@ func (f *found) add(key string, record []byte) error {
 	return nil
 }
 
+// gather returns the commands of some keys. It fails with errTooMuch before it has copied more than so many bytes.
+func gather(records frozen, keys []string, maxBytes int) (found, error) {
+	var all found
+	for _, key := range keys {
+		err := lend(records, records.key(key), func(record []byte) error {
+			if all.bytes+len(key)+len(record) > maxBytes {
+				return errTooMuch
+			}
+			return all.add(key, record)
+		})
+		if err != nil {
+			return found{}, err
+		}
+	}
+	return all, nil
+}
+
 func (s service) Get(ctx context.Context, request *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error) {
 	keys := request.Msg.GetKeys()
 	if len(keys) == 0 || len(keys) > maxKeys {
@@ -123,18 +143,17 @@ func (s service) Get(ctx context.Context, request *connect.Request[v1.GetRequest
 	}
 	var response *connect.Response[v1.GetResponse]
 	err := s.answer(ctx, request.Msg.GetLocal(), func(_ *view, records frozen, at tidewater.Position) error {
-		var all found
-		for _, key := range keys {
-			record, err := valueOf(records, records.key(key))
-			if record != nil && err == nil {
-				err = all.add(key, record)
+		all, err := gather(records, keys, subscriptions.SmallBytes)
+		if errors.Is(err, errTooMuch) { // It waits for its turn with none of the bytes.
+			if err := subscriptions.AdmitLarge(ctx); err != nil {
+				return unavailable(err)
 			}
-			if err != nil {
-				return err
-			}
-			if all.bytes > maxAnswerBytes {
-				return refusal(connect.CodeOutOfRange, errors.New("the commands of these keys do not fit in an answer of 4 MiB: ask for fewer at a time"))
-			}
+			all, err = gather(records, keys, maxAnswerBytes)
+		}
+		if errors.Is(err, errTooMuch) {
+			return refusal(connect.CodeOutOfRange, err)
+		} else if err != nil {
+			return err
 		}
 		response = connect.NewResponse(&v1.GetResponse{Commands: all.commands, Epochs: all.epochs, Position: positionOf(at)})
 		return nil

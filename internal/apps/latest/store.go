@@ -81,14 +81,23 @@ func newStore(db *pebble.DB, keys prefixes) (*store, error) {
 }
 
 // valueOf returns nil for a key that has none.
-func valueOf(from pebble.Reader, key []byte) ([]byte, error) {
+func valueOf(from pebble.Reader, key []byte) (value []byte, err error) {
+	err = lend(from, key, func(lent []byte) error {
+		value = bytes.Clone(lent)
+		return nil
+	})
+	return value, err
+}
+
+// lend calls use with a key's value, if it has one.
+func lend(from pebble.Reader, key []byte, use func([]byte) error) error {
 	value, lent, err := from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, classify(err)
+		return classify(err)
 	}
-	return bytes.Clone(value), lent.Close()
+	return errors.Join(use(value), lent.Close())
 }
 
 // commit writes a batch together with a head. The methods that fill a batch without an index never fail.

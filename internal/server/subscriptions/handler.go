@@ -59,7 +59,7 @@ func (h Handler) Mount(n *node.Node) {
 	path, handler := tidewaterv1connect.NewSubscribeServiceHandler(h,
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	n.Mount(path, withOutlets(handler), rpc.Access{Roles: identity.ReadingRoles()})
+	n.Mount(path, WithOutlets(handler), rpc.Access{Roles: identity.ReadingRoles()})
 }
 
 // Subscribe streams commands until the caller leaves.

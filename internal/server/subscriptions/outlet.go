@@ -1,7 +1,7 @@
 package subscriptions
 
 // A response is written to an outlet, which never waits, and goes from there to the reader in small parts. So a reader
-// that has stopped pins no block, and many small responses cost one write. What waits in a node's outlets is bounded:
+// that has stopped pins no block, and many small responses cost one write. What waits in a service's outlets is bounded:
 // the bytes that have waited longest move to a temporary file. No reader waits for another, and none is dropped.
 
 import (
@@ -25,6 +25,8 @@ const (
 	// partBytes is the most that is passed on at once, and so the largest frame of HTTP/2.
 	// The answer to a reader's ping waits behind one.
 	partBytes = transport.GatherBytes
+	// SmallBytes is the size up to which a response is made without waiting for a turn.
+	SmallBytes = partBytes
 	// maxWaitingBytes bounds the parts in all outlets, but for the last of each and those of the responses being made.
 	maxWaitingBytes = 8 << 20
 	// maxMakers bounds the large responses that are made at once.
@@ -43,7 +45,7 @@ func (p *part) free() {
 	parts.Put(p)
 }
 
-// outlets are those of one node.
+// outlets are those of one service at one node.
 type outlets struct {
 	// makers has a place for each large response that is being made.
 	makers chan struct{}
@@ -69,6 +71,8 @@ type outlet struct {
 	backlog *transport.Backlog // nil but for a Subscribe over HTTP/2
 	// pending is how many bytes have been written since the last drain.
 	pending int
+	// isMaker says that the call has a place among the makers until its handler returns.
+	isMaker bool
 
 	mu sync.Mutex // guards all below, since another call may spill them
 	// The bytes of file from offset on come before those of queue. file may be nil.
@@ -81,7 +85,8 @@ type outletKey struct{}
 
 func outletOf(ctx context.Context) *outlet { return ctx.Value(outletKey{}).(*outlet) }
 
-func withOutlets(handler http.Handler) http.Handler {
+// WithOutlets bounds the memory of a handler's responses that wait for their callers.
+func WithOutlets(handler http.Handler) http.Handler {
 	all := &outlets{makers: make(chan struct{}, min(runtime.GOMAXPROCS(0), maxMakers))}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		session := rpc.Session(r.Context())
@@ -94,18 +99,37 @@ func withOutlets(handler http.Handler) http.Handler {
 			defer session.BePatient()() // Such a reader can pause only by closing TCP's window.
 		}
 		defer func() { _ = o.drain() }() // it has nobody left to tell
+		defer func() {
+			if o.isMaker {
+				<-all.makers
+			}
+		}()
 		handler.ServeHTTP(o, r.WithContext(context.WithValue(r.Context(), outletKey{}, o)))
 	})
 }
 
 // admit precedes the making of responses from so many bytes. Its caller then calls done, and waits for nothing meanwhile.
 func (o *outlet) admit(bytes int) (done func()) {
-	if bytes <= partBytes {
+	if bytes <= SmallBytes {
 		return func() {}
 	}
 	o.all.makers <- struct{}{}
 	o.all.makeRoom()
 	return func() { <-o.all.makers }
+}
+
+// AdmitLarge precedes the making of a unary call's response of over SmallBytes, in a handler of WithOutlets.
+// It is called once, and the handler waits for nobody afterwards. It fails only if ctx ends.
+func AdmitLarge(ctx context.Context) error {
+	o := outletOf(ctx)
+	select {
+	case o.all.makers <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	o.isMaker = true
+	o.all.makeRoom()
+	return nil
 }
 
 // makeRoom spills the outlets that have waited longest, until the rest fit.
