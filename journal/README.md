@@ -37,6 +37,7 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | Gossip rests while there are no commands | [7400](decisions/7400-gossip-rests-while-there-are-no-commands.md) | current |
 | Hosts that stall pull, and hubs that stall give way | [7402](decisions/7402-hosts-that-stall-pull-and-hubs-that-stall-give-way.md) | current |
 | Receivers carry tunnels to the cores | [5700](decisions/5700-tunnels-to-the-cores.md) | current |
+| A receiver gathers its writes, and fits its threads to its load | [7500](decisions/7500-fewer-writes-and-fewer-threads.md) | current |
 | A depot keeps what has arrived | [7200](decisions/7200-a-depot-keeps-what-has-arrived.md) | current; it changes [181](decisions/0181-a-spool-that-nothing-rests-on.md) |
 | **Clients and workers** | | |
 | The cores judge groups and conditions | [7100](decisions/7100-cores-judge-groups-and-conditions.md), [7101](decisions/7101-what-the-memory-of-keys-costs.md), [7150](decisions/7150-groups-on-the-way-to-the-sequencer.md), [7201](decisions/7201-readers-and-groups.md) | current |
@@ -50,3 +51,4 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | **Code and tests** | | |
 | Layers that a test enforces | [5000](decisions/5000-the-layout.md) | current |
 | The simulators, and real nodes in virtual time | [22](decisions/0022-simulator.md), [137](decisions/0137-a-simulator-that-predicts.md), [950](decisions/0950-tests-in-virtual-time.md) | current |
+| The audit checks each verdict against the order, and with Porcupine | [7350](decisions/7350-auditing-conditions.md) | current |

@@ -48,6 +48,7 @@ func (l Lineage) ProofAt(index uint64, inForce stream.Format) string {
 }
 
 // proofAt returns the text of a proof that has only the forks, for the position at an index.
+// Its block has the index before that, a count of 1, and zeros for the time and the trail.
 func (l Lineage) proofAt(index uint64) string {
 	if index <= 1 {
 		return ""

@@ -96,7 +96,10 @@ func (h Header) Contradicts(other Header) bool {
 	return h.Branch.Replaces(other) || other.Branch.Replaces(h)
 }
 
-// Append appends the encoding of b: its four numbers as uvarints, with any earlier forks, or a zero for none.
+// Append appends the encoding of b, which is a single zero for the zero Branch:
+//
+//	number | parent | any earlier forks | first index | first block
+//	earlier forks: 0 | their size | the first index and the parent of each of up to seven
 func (b Branch) Append(to []byte) []byte {
 	if to = codec.AppendUint(to, b.Number); b.Number == 0 {
 		return to

@@ -79,7 +79,9 @@ func DrawEpoch(now time.Time, random uint64) uint64 {
 // since the number below a branch's names the place where that begins.
 func DrawAbove(floor, drawn uint64) uint64 { return max(drawn, floor+2+drawn%(1<<EpochRandomBits)) }
 
-// Append appends the encoding of e: its three numbers as uvarints, and any earlier forks as in a Branch.
+// Append appends the encoding of e:
+//
+//	number | parent | any earlier forks, as in a Branch | first index
 func (e Epoch) Append(b []byte) []byte {
 	return appendFirstIndex(codec.AppendUint(codec.AppendUint(b, e.Number), e.Parent), e.earlier, e.FirstIndex)
 }

@@ -78,6 +78,7 @@ func NewLayout(parts int, partsBefore func(n int) int) Layout {
 // Skips returns how many blocks right before this one have no piece in a part's lane.
 func (l Layout) Skips(part int) int { return int(l.skips >> (2 * part) % Lanes) }
 
+// append appends a byte each for Parts and skips. The first part has the lowest two bits of skips.
 func (l Layout) append(b []byte) []byte { return append(b, byte(l.Parts), l.skips) }
 
 func readLayout(r *codec.Reader) (l Layout) {

@@ -17,11 +17,13 @@ type Signature [ed25519.SignatureSize]byte
 // Additions are the fields that later versions have added to something signed, written as by
 // codec.AppendFields. A node passes them on as they came, so the signature holds after any
 // relay, whichever of them that one knows.
+//
+// A block has two, each as bytes: the root of the tree over its compressed parts, and the hash of its KeyList.
 type Additions string
 
 // Seal is one core's signature. Two cores' copies of a block differ in this alone.
 //
-//	signer, 4 bytes | signature, 64 bytes
+//	signer, the last 4 bytes of its certificate's serial number | signature, 64 bytes
 type Seal struct {
 	Signer    SignerID
 	Signature Signature

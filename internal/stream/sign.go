@@ -22,7 +22,7 @@ const MaxHeadBytes = 3*10 + maxEarlierBytes + maxHeaderBytes + 2 + 1 + maxAdditi
 //
 //	epoch | header | layout | additions | seal | body, to the end
 //
-// The signature covers all that is before it, and the body's BLAKE3-256 hash.
+// The Ed25519 signature covers blockDomain, all that is before the seal, and the body's BLAKE3-256 hash.
 type Signed struct {
 	Block
 	// Epoch is the history that the signing core was in. After a restore the

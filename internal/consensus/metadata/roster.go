@@ -44,7 +44,8 @@ type Member struct {
 	Subscriptions map[string]Generation `json:"subscriptions,omitempty"`
 	// Holders has, for expected subscriptions, the name in the subscribers' credentials, or "" inside the receiver.
 	Holders map[string]string `json:"holders,omitempty"`
-	// Workers has, for expected subscriptions that have had several at once, the most.
+	// Workers has, for expected subscriptions that have had several at once, the most. From format 7 on each worker
+	// is a subscription, NAME or NAME/ID, and a number above 1 marks it as shared.
 	Workers map[string]uint32 `json:"workers,omitempty"`
 	// Posts has those of expected subscriptions, from format 6 on.
 	Posts map[string]Posts `json:"posts,omitempty"`

@@ -86,7 +86,9 @@ func (c Bootstrap) ClientLead() stream.ClientID {
 // Append appends the encoding of c, in two parts.
 func (c Bootstrap) Append(b []byte) []byte { return c.AppendSigned(c.AppendFounding(b)) }
 
-// AppendFounding appends the part that a bootstrap record has had since format 2.
+// AppendFounding appends the part that a bootstrap record has had since format 2:
+//
+//	stage | epoch | the opener's header | seven founders' log ids
 func (c Bootstrap) AppendFounding(b []byte) []byte {
 	b = c.Opener.Append(c.Epoch.Append(codec.AppendUint(b, c.Stage)))
 	for _, id := range c.Founders {
@@ -95,7 +97,9 @@ func (c Bootstrap) AppendFounding(b []byte) []byte {
 	return b
 }
 
-// AppendSigned appends the other part, as a run of fields. It is empty while they are all zero.
+// AppendSigned appends the other part, as a run of fields. It is empty while they are all zero:
+//
+//	manifest | ended (1) | the history that ended it | a format's lead of client ids
 func (c Bootstrap) AppendSigned(b []byte) []byte {
 	return codec.AppendFields(b, func(b []byte) []byte {
 		if c.Manifest.Rank > 0 || c.Ended {

@@ -9,7 +9,7 @@ import (
 )
 
 // Manifest is the authority's word that a history may begin. The zero Manifest, of rank 0, is
-// that of a history from before format 5.
+// that of a history from before format 5. Histories that earlier releases began without `found` have rank 1.
 type Manifest struct {
 	// Rank rises with each manifest that the authority signs. ID is random.
 	Rank, ID uint64
@@ -29,7 +29,7 @@ type Origin struct {
 	Parent, Block uint64
 	// FirstIndex is the index of the history's first command of its own.
 	FirstIndex uint64
-	// Hash covers the bootstrap record: the epoch, the header that follows Block, and the founders.
+	// Hash is the SHA-256 of the bootstrap record (the epoch, the header that follows Block, and the founders) and the lead.
 	Hash [sha256.Size]byte
 }
 
@@ -58,7 +58,10 @@ func (m Manifest) Addresses() (addresses []string) {
 	return addresses
 }
 
-// Statement returns what the authority signs: a run of fields.
+// Statement returns what the authority signs, which is a run of fields:
+//
+//	rank | id | parent's epoch | last kept block | first index | the origin's hash as bytes | generation |
+//	for each of seven cores: name as bytes, address as bytes, since | moved (1)
 func (m Manifest) Statement() []byte {
 	return codec.AppendFields(nil, func(b []byte) []byte {
 		for _, v := range [...]uint64{m.Rank, m.ID, m.Origin.Parent, m.Origin.Block, m.Origin.FirstIndex} {

@@ -16,13 +16,14 @@ type Step struct {
 	Micros uint64
 }
 
+// append appends the trail that s follows (8), and its microseconds.
 func (s Step) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendFixed(b, s.After), s.Micros)
 }
 
 func readStep(r *codec.Reader) Step { return Step{After: r.Fixed(), Micros: r.Uint()} }
 
-// Trail returns the trail of a run of values that ends with v. It is 0 before the first Step.
+// Trail returns the running FNV-1a hash of a run of values that ends with v. It is 0 before the first Step.
 // It leaves out the branch, which a leader may change after a blackout.
 func (v Value) Trail(before uint64) uint64 {
 	if before == 0 && v.Step == (Step{}) {

@@ -33,6 +33,7 @@ func (t trails) has(a Anchor, lastBlock uint64) bool {
 	return back < uint64(len(t)) && t[len(t)-1-int(back)] == a.trail
 }
 
+// appendTo appends a count, and each trail (8).
 func (t trails) appendTo(b []byte) []byte {
 	b = slices.Grow(codec.AppendUint(b, len(t)), 8*len(t))
 	for _, trail := range t {

@@ -16,7 +16,7 @@ const EntryOverhead = 32
 // particular: format 1 recorded no names.
 type Holder uint64
 
-// HolderOf returns the Holder of a name, whatever its case.
+// HolderOf returns the Holder of a name: the start of the SHA-256 of it in lower case, with the lowest bit set.
 func HolderOf(name string) Holder {
 	sum := sha256.Sum256([]byte(strings.ToLower(name)))
 	return Holder(binary.LittleEndian.Uint64(sum[:]) | 1)
@@ -80,6 +80,10 @@ func (e *Submitted) Bytes() int {
 
 // EncodeBatch returns a batch. Its head has the rest of the origin for each sender entry, and the
 // conditions, so that the entries stay in one piece for a block to point to.
+//
+//	batch   0 | 0 | 0 | head as bytes | entries
+//	head    in the order of the entries, the origin of each sender and the condition of each mark that has one
+//	origin  owner (8) | call (8) | turn | last seq known to be used
 //
 // The ids and turns that its openings get are above floor. That goes into their entries, so every
 // core gives the same ones, whichever leader orders them and in whichever branch.

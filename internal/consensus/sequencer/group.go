@@ -4,6 +4,12 @@ package sequencer
 // Whether it wins or loses, a group uses its numbers and its mark is kept. Only a winner's commands are.
 // So a core that installs a block judges nothing: a mark without its commands has lost.
 //
+// A group whose first seq is its client's next has one of three ends. One that begins with a used number changes nothing.
+//   - It is dropped, and uses no numbers, if its block would be of format 6, or its anchor is not among the last Limits.Anchors.
+//   - It is rejected if its condition is of another history, or begins below the floor of the memory of keys or above
+//     the next index, or if one of its keys has an index from there on.
+//   - Otherwise it is committed.
+//
 //	mark       seq | count | the group's digest (8) | if it has a condition, the digest of each command (8)
 //	condition  from | other history (1) | the anchor's block and trail (8) | count, and the hash of each further key (8)
 

@@ -13,6 +13,7 @@ import (
 // make conditions fail on keys that it may not write.
 type keyHash uint64
 
+// hashOfKey returns the first 8 bytes of the key's SHA-256, and at least 1. The empty key has 0, which matches nothing.
 func hashOfKey(key []byte) keyHash {
 	if len(key) == 0 {
 		return 0
@@ -35,7 +36,8 @@ type page struct {
 type pageBits [pageIndexes / 64]uint64
 
 // recent is the memory of keys: the latest index of each key among the commands from floor up to next.
-// It follows from those commands alone.
+// It follows from those commands alone, and a restore keeps it. The floor is the first index of format 7, or the
+// window before next if that is later.
 //
 // It is a hash table whose chains lead from newer commands to older ones, and end at the floor.
 // So a command that leaves the window need not be looked up.

@@ -38,6 +38,9 @@ type Opening struct {
 	End bool
 }
 
+// appendTo appends an entry whose payload is:
+//
+//	random request (8) | owner (8) | floor for the new id or turn | session as bytes | client | the turn that it replaces | 1 to end the session
 func (o *Opening) appendTo(batch []byte, floor stream.ClientID) []byte {
 	return codec.AppendFields(codec.AppendUint(batch, stream.KindSession), func(b []byte) []byte {
 		b = codec.AppendUint(codec.AppendFixed(codec.AppendFixed(b, o.Request), uint64(o.Owner)), floor)

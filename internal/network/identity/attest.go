@@ -4,6 +4,8 @@ package identity
 // carries the core's certificate, and is judged as of the time when that was issued:
 //
 //	certificate (bytes, DER) | ECDSA signature (rest)
+//
+// The signature is over the SHA-256 of attestationDomain and the statement.
 
 import (
 	"crypto/ecdsa"

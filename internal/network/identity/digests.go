@@ -16,6 +16,7 @@ const Buckets = 64
 // Digests has one for each bucket, which is 0 if that is empty. Two holders with equal digests have the same revocations.
 type Digests [Buckets]uint64
 
+// bucketOf goes by the first byte of the SHA-256 of the name in lower case.
 func bucketOf(name string) int { return int(sha256.Sum256([]byte(FoldName(name)))[0] % Buckets) }
 
 // toggle adds a revocation, or takes it out again.

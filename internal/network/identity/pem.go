@@ -10,7 +10,8 @@ import (
 )
 
 // The kinds of PEM block. Other programs skip the product's own, so that a
-// credentials file also serves curl as certificate, key and trust root.
+// credentials file also serves curl as certificate, key and trust root. The signatures in
+// those are ECDSA in ASN.1, over the SHA-256 of the kind and the fields.
 const (
 	certificateBlock = "CERTIFICATE"
 	keyBlock         = "PRIVATE KEY"

@@ -19,7 +19,10 @@ import (
 	"tidewater.example/tidewater/internal/stream"
 )
 
-// The kinds of PEM block that make a notice.
+// The kinds of PEM block that make a notice:
+//
+//	RENEWAL   the addressee's renewed certificate
+//	RENEWALS  between cores, the XOR of the SHA-256 of all renewals
 const (
 	renewalBlock = "TIDEWATER RENEWAL"
 	digestBlock  = "TIDEWATER RENEWALS"

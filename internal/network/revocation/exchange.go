@@ -14,7 +14,11 @@ import (
 	"tidewater.example/tidewater/internal/network/transport"
 )
 
-// The kinds of PEM block in a notice, besides revocations.
+// The kinds of PEM block in a notice, besides revocations:
+//
+//	HAS    each bucket's digest: the XOR of the first 8 bytes of the SHA-256 of each name and its "up to"
+//	WANTS  a bucket's number, in one byte
+//	END    nothing; it follows that bucket's revocations
 const (
 	hasBlock   = "TIDEWATER HAS"
 	wantsBlock = "TIDEWATER WANTS"

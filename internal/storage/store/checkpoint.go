@@ -33,7 +33,9 @@ func (c checkpointFile) name() string {
 	return fmt.Sprintf("%d-%d%s", c.block, c.nextIndex, checkpointSuffix)
 }
 
-// encodeCheckpoint returns a checkpoint's file, and one of its two equal halves.
+// encodeCheckpoint returns a checkpoint's file, and one of its two equal halves:
+//
+//	header | client table as bytes | zeros | checksum
 func encodeCheckpoint(c record.Rebase) (checkpointFile, []byte) {
 	half := sealedHalf(codec.AppendBytes(c.Header.Append(nil), c.Table))
 	return checkpointFile{c.Header.Number, c.Header.NextIndex(), 2 * int64(len(half))}, half

@@ -56,6 +56,10 @@ type opening struct {
 	logID    uint64        // That of the log which wrote the segment; 0 if an earlier release did.
 }
 
+// append appends the fields of the item. Its data is a count, and the offset and length of each block item's data in the previous segment.
+//
+//	previous segment's number (8), salt (8) and length (8) | last block's header | rebased (1) |
+//	the oldest block's header, or an empty one | log id (8)
 func (o opening) append(b []byte) []byte {
 	if !o.rebased {
 		o.oldest = stream.Header{}
@@ -77,6 +81,9 @@ func readOpening(r *codec.Reader) opening {
 // sparesFollow is a byte that no voter of an older format has after its branch.
 const sparesFollow = 2
 
+// appendVoter appends the fields of a kindVoter:
+//
+//	promised ballot | seven incarnations | whole (1) | highest branch number drawn | sparesFollow | spares
 func appendVoter(b []byte, v record.Voter) []byte {
 	b = codec.AppendUint(codec.AppendBool(v.Incarnations.Append(v.Promised.Append(b)), v.Whole), v.Branch)
 	return v.Spares.Append(append(b, sparesFollow))
@@ -119,6 +126,10 @@ type blockEntry struct {
 	body    []stretch
 }
 
+// encode returns the data of a kindBlock, whose only field is the segment's salt (8):
+//
+//	header | the body's checksum, as a uvarint | count, and the offset and length of each stretch of the body |
+//	if any is compressed: count, and each one's decompressed offset and length, or zeros | checksum
 func (e blockEntry) encode() []byte {
 	b := e.header.Append(make([]byte, 0, 48+8*len(e.body)))
 	return sealed(appendStretches(codec.AppendUint(b, e.bodySum), e.body))

@@ -92,7 +92,11 @@ func readBootstrap1(r *codec.Reader) record.Bootstrap {
 	return record.Bootstrap{Stage: record.Founded, Epoch: stream.Epoch{Number: number, Parent: number - 1, FirstIndex: firstIndex}}
 }
 
-// encode returns one of the file's two equal halves.
+// encode returns one of the file's two equal halves:
+//
+//	"tidewater log" | version | cluster as bytes | core | cores | log id (8) | is a backup (1) | the bootstrap record's first part |
+//	first segment | header of the oldest block served | header of the first block kept | in a backup, its content |
+//	0 | the bootstrap record's second part | the latest format of the release that drafted it | zeros | checksum
 func (m meta) encode() []byte {
 	b := codec.AppendUint([]byte(magic), max(m.version, formatVersion))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, m.identity.Cluster), m.identity.Core), m.identity.Cores)

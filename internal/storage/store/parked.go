@@ -83,7 +83,9 @@ func decodeParked(data []byte) (_ record.Parked, err error) {
 	return p, errors.Join(err, r.Close())
 }
 
-// gapItem is a kindGap. It replaces the gap, and ends the accepts of the slots after one, up to another.
+// gapItem is a kindGap. It replaces the gap, and ends the accepts of the slots after one, up to another:
+//
+//	gap | after uvarint | last uvarint
 type gapItem struct {
 	gap         record.Gap
 	after, last uint64

@@ -1,6 +1,6 @@
 package store
 
-// A snapshot's bytes lie in a file of their own, each chunk with a checksum. They
+// A snapshot's bytes lie in a file of their own, each chunk followed by a checksum of its place and bytes. They
 // count only once the log's metadata names them.
 
 import (
