@@ -19,7 +19,8 @@ import (
 // Protocol is the ALPN name of a framed protocol, with its version.
 type Protocol string
 
-// The framed protocols.
+// The framed protocols. Those of agreement carry messages only from the core that dialed. Each frame of Fleet and
+// Submit is one Protobuf message.
 const (
 	Control Protocol = "tidewater-control/5" // agreement's small messages
 	Payload Protocol = "tidewater-payload/5" // agreement's bulk

@@ -5,6 +5,19 @@
 // still, and the test hangs, while any goroutine spins or waits for a real socket, a process or a sync.Mutex.
 // Sleep in a loop that polls, give every node and client the test's [Network], and hold up a fake with a [Gate].
 //
+//	func TestACoreReturns(t *testing.T) {
+//		virtual.Test(t, func(t *testing.T) { // For a subtest, virtual.Run.
+//			c := newCluster(t, 3)
+//			c.stop(2)
+//			time.Sleep(time.Minute)
+//			c.start(2)
+//			c.awaitReady(2)
+//		})
+//	}
+//
+// If a test hangs, run it with -timeout 20s, and look for a goroutine in a "synctest bubble" that is not marked
+// "(durable)". That one is stopping the clock. If it waits for a mutex and no Gate helps, use real time.
+//
 // The reasons are in journal/decisions: 0950.
 package virtual
 
