@@ -64,6 +64,17 @@ func TestPositionsPastTheEndHoldUpNoOtherCaller(t *testing.T) {
 	}
 }
 
+func TestAGroupThatLosesAtTheReceiverGetsNoName(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := start(t)
+		a := c.app(c.file("app"), c.depot("depot", c.file("west"), c.line()).Addr())
+		group := &v1.SubmitGroupRequest{Commands: []*v1.KeyedCommand{{Key: "route/1"}}, UnchangedSince: &v1.Position{FromIndex: 1 << 40, Epoch: 1}}
+		if lost, err := call(t, a.SubmitGroup, group); lost.GetRejected() == nil || lost.GetClient() != 0 || lost.GetSeq() != 0 {
+			t.Errorf("the group got %v, %v", lost, err)
+		}
+	})
+}
+
 func TestLargeCommandsHoldUpNoSmallOneOnAThinUplink(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := start(t)

@@ -135,6 +135,9 @@ func (s *Server) share(
 		return 0, submit.Result{Err: fmt.Errorf("%w: %w", submit.ErrRefused, err)}
 	}
 	result := send(ctx, u)
+	if result.Seq == 0 { // It has used no number, so it has no name.
+		return 0, result
+	}
 	return u.ID(), result
 }
 
