@@ -200,7 +200,7 @@ func runOnTwoMachines(t *testing.T, cfg Config) {
 	if cfg.Authority, err = NewAuthority(cfg.Scenario); errors.Join(err, hostsErr) != nil {
 		t.Fatal(err, hostsErr)
 	}
-	cfg.Start = time.Now().Add(3 * time.Second)
+	cfg.Start = time.Now().Add(8 * time.Second)
 	machines, ctx := errgroup.WithContext(t.Context())
 	for place := range cfg.Hosts {
 		own := cfg
@@ -239,8 +239,14 @@ events:
 		t.Errorf("merging one machine's records of two: %v", err)
 	}
 	result := judge(t, cfg, cfg.Out)
-	if faults := result.Detail.Faults; result.Processes != 7 || result.Detail.Hosts != 2 || len(faults) != 2 || strings.Count(faults[1].Who, "core-") != 1 {
-		t.Errorf("%d processes on %d machines, faults %+v", result.Processes, result.Detail.Hosts, faults)
+	faults := result.Detail.Faults
+	if result.Processes != 7 || result.Detail.Hosts != 2 || len(faults) != 2 {
+		t.Fatalf("%d processes on %d machines, faults %+v", result.Processes, result.Detail.Hosts, faults)
+	}
+	// Each machine asks its own cores who leads, so they can differ during an election.
+	elected := slices.ContainsFunc(result.Detail.Series, func(p check.Point) bool { return p.LeaderChanges > 0 })
+	if paused := strings.Count(faults[1].Who, "core-"); paused != 1 && (paused != 2 || !elected) {
+		t.Errorf("the leader was %q", faults[1].Who)
 	}
 	if machines := result.Detail.Machines; machines[0].LongestStallMs == 0 || machines[1].LongestStallMs == 0 {
 		t.Errorf("no timer is exact, yet a witness saw nothing: %+v", machines)

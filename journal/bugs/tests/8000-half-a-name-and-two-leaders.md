@@ -1,0 +1,24 @@
+# Half a name, and two leaders
+
+Two long tests failed in one run, on a machine that lost half of its time.
+
+## A loser had a client id and no number
+
+After a restore, the audit found that the name `{4765341130167263 0}` belonged to two commands. I first guessed that the audit's racers had recorded it wrongly.
+They had not. A receiver with `--submit-as` rejects a position of another history by itself, before the group takes a number, and it still answered with
+its shared client's id. The verdict was right, and a core gives no name there. Now the receiver gives none either:
+`TestAGroupThatLosesAtTheReceiverGetsNoName`. It needs two such losers at one depot, which is why the audit saw it so rarely.
+
+## Two machines paused two leaders
+
+The lab's machines do not talk during a run, and each asks its own cores who leads. The starved cores held an election just as the event came, so one machine
+paused the old leader and the other the new. `TestTwoMachinesShareOneRun` demanded one, which the lab cannot promise.
+
+| option | outcome |
+|---|---|
+| Let the machines agree before each event | A round trip over the real network in every fault's timing, for a case that only makes the fault harder |
+| Allow two if there was an election | With a defect planted, so that each machine takes its first core for the leader, it failed in 5 runs of 6 |
+| Also pause until the end, so that no election can follow | 4 of 8, at a load of 195: elections then come by themselves |
+| **The second, and a test of the choice itself, without processes** | `TestEveryMachinePicksTheLeaderThatItsCoresReport` fails on that defect every time |
+
+The same test had once failed because its nodes were not up 3 s after their start. The agreed start is now 8 s ahead. No limit on the product has changed.
