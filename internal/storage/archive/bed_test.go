@@ -92,13 +92,13 @@ func (b *bed) NoteCopies(context.Context, string, []stream.Snapshot) error {
 }
 
 // Report fails the test if a writer claims more than the store has.
-func (b *bed) Report(ctx context.Context, _ string, _ uint64, reach stream.Header, problem string) error {
+func (b *bed) Report(ctx context.Context, _ string, epoch uint64, reach stream.Header, problem string) error {
 	stored := new(archivetest.Store)
 	stored.SetObjects(b.store.Objects())
 	var header stream.Header
-	h, err := openHistory(ctx, stored, 0)
+	_, err := openHistory(ctx, stored, 0)
 	if err == nil {
-		header, err = h.Header(ctx, reach.Number)
+		header, err = archive.HeaderIn(ctx, stored, epoch, reach.Number)
 	}
 	if header != reach && !isA[*archive.DamageError](err) { // Only tests do damage.
 		b.Errorf("the cluster was told of block %d, which the archive lacks: %v", reach.Number, err)

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -176,6 +177,27 @@ func TestTheRetentionKeepsTheLastSnapshotWhileLaterOnesCannotBeStored(t *testing
 			}
 		})
 	}
+}
+
+// The retention cuts the earlier epoch, which readers still get, while the restored one has only its first run.
+func TestASlowWriterReportsWhatARestoredEpochHasWhileTheEarlierOneIsCut(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b, _ := newAgedBed(t)
+		b.log = b.log.Restore(100)
+		b.log.Grow(45, "a")
+		var runs atomic.Int64
+		b.store.Before(func(call, name string) error {
+			if call == "put" && strings.Contains(name, "/blocks/") && runs.Add(1) == 2 {
+				time.Sleep(9 * time.Second)
+			}
+			return nil
+		})
+		b.follow(retaining(30 * time.Second))
+		time.Sleep(5 * time.Second)
+		if reach, _ := b.reported(); reach.Number == 0 || reach.Number >= b.history().Oldest.Block {
+			t.Errorf("the cluster was told of block %d, and readers begin after %d", reach.Number, b.history().Oldest.Block)
+		}
+	})
 }
 
 func TestAFullArchiveFreesItself(t *testing.T) {

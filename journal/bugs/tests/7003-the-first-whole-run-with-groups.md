@@ -16,6 +16,6 @@ Later runs showed three more.
 |---|---|---|
 | The simulator's publishers were refused within a group | The refusal is new, and right | The check expects it where its own blocks have such a group |
 | The manual's links failed in `node_modules` | CI installed packages into the tree | It checks types in a copy |
-| `TestTheRetentionKeepsTheLastSnapshotWhileLaterOnesCannotBeStored`: a writer reported block 8, which the archive lacked | **Not traced.** It did not repeat in 12 s on eight processors. My guess is that the archive's retention deleted the block between its copy and the report | Unchanged, and open |
+| `TestTheRetentionKeepsTheLastSnapshotWhileLaterOnesCannotBeStored`: a writer reported block 8, which the archive lacked | Not traced then. It did not repeat in 12 s on eight processors. My guess was that the archive's retention deleted the block between its copy and the report | The check was wrong: see [8200](8200-a-report-of-a-block-that-readers-do-not-get.md) |
 
 The examples' tests of leaving a hung or stalled node went with the code that did so. The receiver now fails over, and internal/apps/gateway has those tests.
