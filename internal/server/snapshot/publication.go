@@ -79,7 +79,7 @@ func Place(log *store.Log, next subscribe.Position) (none metadata.Snapshot, _ e
 	if err != nil {
 		return none, err
 	}
-	if unread != nil && !isBetweenGroups(log, next.Index, unread) {
+	if unread != nil && !splitsNoGroup(log, next.Index, unread) {
 		return none, fmt.Errorf("%w: %w", errEndUnknown, unread)
 	}
 	if err := block.CheckEnd(next.Index - 1); err != nil {
@@ -134,9 +134,11 @@ func blockAt(log *store.Log, index uint64) (stream.Block, error) {
 	return block, nil
 }
 
-// isBetweenGroups reports whether that is known of a position without the block before it, which unread has kept from
-// being read. No group spans two blocks.
-func isBetweenGroups(log *store.Log, next uint64, unread error) bool {
+// splitsNoGroup reports whether that is known of a snapshot without its last block, which unread has kept from being read.
+//
+// No group spans two blocks. And of the snapshots in what is trimmed, the cores take only one at the last block's end,
+// or one in what this core has trimmed alone. That was up to format 4.
+func splitsNoGroup(log *store.Log, next uint64, unread error) bool {
 	damage, damaged := errors.AsType[*store.DamageError](unread)
-	return log.Last().Format < stream.Format7 || next == log.Oldest().FirstIndex || damaged && next == damage.Hole.Indexes.Next
+	return log.Last().Format < stream.Format7 || errors.Is(unread, store.ErrTrimmed) || damaged && next == damage.Hole.Indexes.Next
 }

@@ -56,7 +56,7 @@ func (k *Keeper) check(ctx context.Context, a Heading) (none metadata.Snapshot, 
 		return none, err
 	}
 	placed, err := k.place(ctx, subscribe.Position{Index: index + 1, Epoch: a.GetEpoch(), Proof: a.GetProof()})
-	if err != nil && !errors.Is(err, errEndUnknown) { // That yields to a refusal which every core would give, as after a trim.
+	if err != nil && !errors.Is(err, errEndUnknown) { // That yields to a refusal which every core would give.
 		return none, err
 	}
 	s := stream.Snapshot{Application: application, Index: index}

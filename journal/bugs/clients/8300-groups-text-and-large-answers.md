@@ -11,9 +11,9 @@ Refusing every unread block was too much. A snapshot just before the trim point 
 Both are a block's end, which no group spans, and the log knows them without the block. A log before format 7 has no groups. A refusal that every core would give,
 such as "trimmed", still comes first. Tests: `TestNoSnapshotEndsWithinAGroupThatCannotBeRead`, `TestASnapshotMayEndWithATrimmedGroupButNotWithinIt`.
 
-Seeds 123 and 258 of the simulator then failed, of the first 384. They have a core trim alone, as up to format 4, and publish at it an index that only it lacks.
-That core cannot know, so its refusal is right. **The simulator's rule was changed:** it allows this error between the decided trim point and the start of that core's log.
-Calling the refusal "trimmed" would have passed unchanged, but would tell the publisher to give up while other cores have the block.
+The first fix also refused any other index that the core had trimmed. Seeds 123 and 258 of the simulator failed, and a rule that allowed the refusal was the wrong answer:
+`TestNoBackupLacksTheLogAfterASnapshotWhileAnotherCoreHasIt` failed too. A core lacks more than the decided trims only if it trimmed alone, up to format 4, when there were no groups.
+Whatever else is trimmed, the cores refuse as such. So a trimmed block needs no check, and both tests stand as they were.
 
 ## `submit --json` split groups
 

@@ -21,7 +21,6 @@ import (
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/consensus/record"
 	"tidewater.example/tidewater/internal/history"
-	"tidewater.example/tidewater/internal/storage/store"
 	"tidewater.example/tidewater/internal/stream"
 )
 
@@ -108,8 +107,7 @@ func (p *process) publish(ctx context.Context, s stream.Snapshot, state []byte) 
 	p.publishing = slices.Delete(p.publishing, i, i+1)
 	if err == nil {
 		w.After(0, func() { w.lines.acknowledged(p.id, s) })
-	} else if !p.explainsFailedPublication(err, !calm || w.troubledAt >= began) && !p.namesAnotherBranch(err, s.Index, epoch) &&
-		!p.splitsAGroup(err, s.Index) && !p.lacksAlone(err, s.Index) {
+	} else if !p.explainsFailedPublication(err, !calm || w.troubledAt >= began) && !p.namesAnotherBranch(err, s.Index, epoch) && !p.splitsAGroup(err, s.Index) {
 		w.After(0, func() { w.fail(NoFailure, "core %d fails to publish %+v: %v", p.id, s, err) })
 	}
 	return err
@@ -120,12 +118,6 @@ func (p *process) splitsAGroup(err error, index uint64) bool {
 	return errors.Is(err, publish.ErrInvalid) && slices.ContainsFunc(p.w.check.blocks, func(b stream.Block) bool {
 		return b.FirstIndex <= index && index < b.NextIndex() && b.CheckEnd(index) != nil
 	})
-}
-
-// lacksAlone reports whether an error rightly says that this core cannot tell where the groups around an index end,
-// since it has trimmed more than the cores have decided.
-func (p *process) lacksAlone(err error, index uint64) bool {
-	return errors.Is(err, store.ErrTrimmed) && p.stored().State.TrimPoint() <= index+1 && index+1 < p.log.Oldest().FirstIndex
 }
 
 // namesAnotherBranch reports whether an error rightly says that a command is not of an epoch. A core that is behind guesses that.
