@@ -226,6 +226,7 @@ func (w *workload) lookUp(random *rand.Rand, node string, keys []string, local b
 	if l.Undone = w.isUndone(at.FromIndex-1, at.Epoch); !l.Undone {
 		w.write(func(h *history.History) { h.Lookups = append(h.Lookups, l.Lookup) })
 		w.lastLookup.Store(l)
+		w.noteEpoch(at.FromIndex-1, at.Epoch)
 	} else if !local {
 		w.trouble("%s gave a current answer at %+v, which a restore has undone", node, at)
 	}

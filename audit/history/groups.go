@@ -153,7 +153,7 @@ func (c *checker) checkLoser(a Attempt, cmd *command) {
 	}
 	// The proof of a position takes the command before it.
 	foreign := since.Undone || c.trimAsked(since.Next, a.Return) || c.aged(since.Next-1, a.Return)
-	unproved := foreign || c.mayBeRenamed(since.Next-1, a.Return)
+	unproved := foreign || c.wasRenamed(since.Next-1, a.Return)
 	old := inTime(since.Next + ConditionWindow - 1)
 	caused := map[Reason]bool{Changed: changed, TooOld: old || foreign, OtherHistory: unproved, "": changed || old || unproved}
 	if !caused[a.Rejection.Reason] && !c.CutShort {

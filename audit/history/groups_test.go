@@ -73,6 +73,17 @@ func TestAnHonestRacePasses(t *testing.T) {
 	}
 }
 
+func TestABlackoutMakesOnlyARenamedPositionForeign(t *testing.T) {
+	for _, renamings := range [][]Renaming{nil, {{1, 1}}} {
+		h, cut := race(), time.Minute+time.Second
+		h.Cores, h.Renamings, h.Attempts[loser].Rejection = []string{"a"}, renamings, Rejection{Reason: OtherHistory}
+		h.Faults = []Fault{{Kind: "power off", From: cut, To: cut, Unpowered: h.Cores, Unsettled: true}}
+		if r := Check(h, false); (len(r.Broken) == 0) != (renamings != nil) {
+			t.Errorf("with the renamings %v: %v", renamings, r)
+		}
+	}
+}
+
 func TestADoctoredRaceIsCaught(t *testing.T) {
 	// staleWinner has the winner stand on a read from before the first write.
 	staleWinner := func(h *History) { h.Groups[0].Since.Next, h.Groups[0].Since.Found = 1, nil }

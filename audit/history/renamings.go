@@ -33,10 +33,11 @@ func (c *checker) inLastMoment(first, last, by Time) bool {
 	})
 }
 
-// mayBeRenamed reports whether a command may have come back under a new epoch by some time, so that a position after it cannot be proved.
-func (c *checker) mayBeRenamed(index uint64, by Time) bool {
+// wasRenamed reports whether a command has come back under a new epoch, by a blackout before some time. A position after it cannot be proved.
+func (c *checker) wasRenamed(index uint64, by Time) bool {
 	command, read := c.order[index]
-	return read && c.inLastMoment(command.Stamp, command.Stamp, by)
+	holds := func(r Renaming) bool { return r.First <= index && index <= r.Last }
+	return read && c.inLastMoment(command.Stamp, command.Stamp, by) && slices.ContainsFunc(c.Renamings, holds)
 }
 
 // isBlackout reports whether a fault cuts the power of some cores, and so leaves most of them unsure of their disks.

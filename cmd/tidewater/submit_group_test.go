@@ -68,11 +68,14 @@ func TestAGroupInASessionKeepsItsVerdict(t *testing.T) {
 	equal(t, "the next index", succeeds(t, "", in("third", "c")...), "3\n")
 }
 
-// isRejectedAmidChanges allows for a client that sends its group again, as while leaders change, and then gets no reason.
+// isRejectedAmidChanges allows for a client that sends its group again, as while leaders change, and then gets no reason. A new run must get it.
 func isRejectedAmidChanges(t *testing.T, cause string, args ...string) {
 	t.Helper()
 	o := finish(t, program(t, args...), "")
-	if o.status != 3 || o.stdout != "" || !strings.Contains(o.stderr, cause) && !strings.Contains(o.stderr, "when the group was first sent") {
+	for runs := 1; runs < 10 && o.status == 3 && o.stdout == "" && strings.Contains(o.stderr, "when the group was first sent"); runs++ {
+		o = finish(t, program(t, args...), "")
+	}
+	if o.status != 3 || o.stdout != "" || !strings.Contains(o.stderr, cause) {
 		t.Errorf("%q: got %+v, want status 3 and %q", args, o, cause)
 	}
 }

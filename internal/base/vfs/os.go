@@ -103,12 +103,28 @@ func (OS) Free(dir string) (int64, error) {
 
 type osFile struct{ *os.File }
 
+// control makes a system call. A Close meanwhile frees the descriptor only afterwards, so no call reaches another file.
+func (f osFile) control(call func(fd int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closed := raw.Control(func(fd uintptr) { err = call(int(fd)) }); closed != nil {
+		return closed
+	}
+	return err
+}
+
 // WriteAt lets the disk start on one step while it copies the next, since a sync
 // follows every write.
 func (f osFile) WriteAt(offset int64, parts ...[]byte) error {
 	parts = slices.Clone(parts)
 	for len(parts) > 0 {
-		n, err := unix.Pwritev(int(f.Fd()), firstStep(parts), offset)
+		var n int
+		err := f.control(func(fd int) (err error) {
+			n, err = unix.Pwritev(fd, firstStep(parts), offset)
+			return err
+		})
 		if errors.Is(err, unix.EINTR) {
 			continue
 		}

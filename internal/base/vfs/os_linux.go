@@ -19,7 +19,7 @@ func (OS) BootID() (string, error) {
 
 func (f osFile) Sync() error {
 	for {
-		switch err := unix.Fdatasync(int(f.Fd())); {
+		switch err := f.control(unix.Fdatasync); {
 		case err == nil:
 			return nil
 		case !errors.Is(err, unix.EINTR):
@@ -31,11 +31,11 @@ func (f osFile) Sync() error {
 // startWriting is only a hint. It does not wait for the disk, so it leaves any
 // error of the disk's for Sync to report.
 func (f osFile) startWriting(offset, length int64) {
-	_ = unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	_ = f.control(func(fd int) error { return unix.SyncFileRange(fd, offset, length, unix.SYNC_FILE_RANGE_WRITE) })
 }
 
 func (f osFile) Evict(offset, length int64) {
-	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED) // Only a hint.
+	_ = f.control(func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) }) // Only a hint.
 }
 
 // freeBytes counts in fragments. Bsize is the best size for a write, which a network

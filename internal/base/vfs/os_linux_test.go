@@ -2,6 +2,8 @@ package vfs
 
 import (
 	"errors"
+	"path/filepath"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -36,5 +38,21 @@ func TestALockEndsThoughAChildSharesItsDescriptor(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = unix.Close(shared) })
+	}
+}
+
+// The race detector fails this if a call can use a descriptor that has been closed, and may be another file's by then.
+func TestAFileCanBeClosedWhileItIsInUse(t *testing.T) {
+	f, err := OS{}.Create(filepath.Join(t.TempDir(), "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var calls sync.WaitGroup
+	for _, call := range []func() error{f.Sync, func() error { return f.WriteAt(0, []byte("x")) }, func() error { f.Evict(0, 0); return nil }, f.Close} {
+		calls.Go(func() { _ = call() })
+	}
+	calls.Wait()
+	if f.Sync() == nil || f.WriteAt(0, []byte("x")) == nil {
+		t.Error("a closed file still works")
 	}
 }

@@ -23,6 +23,8 @@ type director struct {
 	*run
 	world  *scenario.World
 	nodeOf map[scenario.ID]*node
+	// ballot is the highest in the last view.
+	ballot uint64
 	// waiting holds the firings to come, and those that wait for a leader.
 	waiting []scenario.Firing
 	inForce []pending
@@ -196,6 +198,7 @@ func (d *director) view() (view scenario.View, leaderless bool) {
 			newest = *r
 		}
 	}
+	d.ballot = newest.Ballot
 	for _, m := range d.members[:len(d.cores)] {
 		if m.Name == newest.Leader && d.world.Running(m.ID) {
 			view.Leader = m.ID
@@ -225,7 +228,7 @@ func (d *director) log(c scenario.Change, action scenario.Action) bool {
 	}
 	mine := action == scenario.SetLink || len(c.Who) > 0 && slices.ContainsFunc(slices.Concat(c.Who, c.From), d.owns)
 	if mine {
-		d.note(func(h *check.Host) { h.Changes = append(h.Changes, check.Change{At: time.Now(), Change: c}) })
+		d.note(func(h *check.Host) { h.Changes = append(h.Changes, check.Change{At: time.Now(), Ballot: d.ballot, Change: c}) })
 	}
 	return mine
 }

@@ -23,8 +23,8 @@ func TestEveryMachinePicksTheLeaderThatItsCoresReport(t *testing.T) {
 				d.nodeOf[core.ID] = &node{}
 				d.nodeOf[core.ID].report.Store(&worker.Report{Leader: leader.Name, Ballot: 2})
 			}
-			if cfg.Place == 1 {
-				d.nodeOf[2].report.Store(&worker.Report{Leader: fmt.Sprint("core-", (leader.ID+1)%3+1), Ballot: 1})
+			if cfg.Place == 1 { // One of its two cores has missed the election.
+				d.nodeOf[1+leader.ID%2].report.Store(&worker.Report{Leader: fmt.Sprint("core-", (leader.ID+1)%3+1), Ballot: 1})
 			}
 			if view, leaderless := d.view(); leaderless || view.Leader != leader.ID {
 				t.Errorf("machine %d takes member %d for the leader, which is %s", cfg.Place, view.Leader, leader.Name)

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -243,10 +244,23 @@ events:
 	if result.Processes != 7 || result.Detail.Hosts != 2 || len(faults) != 2 {
 		t.Fatalf("%d processes on %d machines, faults %+v", result.Processes, result.Detail.Hosts, faults)
 	}
-	// Each machine asks its own cores who leads, so they can differ during an election.
-	elected := slices.ContainsFunc(result.Detail.Series, func(p check.Point) bool { return p.LeaderChanges > 0 })
-	if paused := strings.Count(faults[1].Who, "core-"); paused != 1 && (paused != 2 || !elected) {
-		t.Errorf("the leader was %q", faults[1].Who)
+	// Each machine asks its own cores who leads, so two can differ during an election.
+	ballots := map[uint64]bool{}
+	both, _ := Records(cfg.Out)
+	for _, dir := range both {
+		var host check.Host
+		text, err := os.ReadFile(filepath.Join(dir, "host.json"))
+		if err := errors.Join(err, json.Unmarshal(text, &host)); err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range host.Changes {
+			if c.Firing == 1 && !c.Undo {
+				ballots[c.Ballot] = true
+			}
+		}
+	}
+	if strings.Count(faults[1].Who, "core-") != len(ballots) {
+		t.Errorf("%q led under the ballots %v", faults[1].Who, ballots)
 	}
 	if machines := result.Detail.Machines; machines[0].LongestStallMs == 0 || machines[1].LongestStallMs == 0 {
 		t.Errorf("no timer is exact, yet a witness saw nothing: %+v", machines)

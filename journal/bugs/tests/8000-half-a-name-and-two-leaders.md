@@ -19,6 +19,21 @@ paused the old leader and the other the new. `TestTwoMachinesShareOneRun` demand
 | Let the machines agree before each event | A round trip over the real network in every fault's timing, for a case that only makes the fault harder |
 | Allow two if there was an election | With a defect planted, so that each machine takes its first core for the leader, it failed in 5 runs of 6 |
 | Also pause until the end, so that no election can follow | 4 of 8, at a load of 195: elections then come by themselves |
-| **The second, and a test of the choice itself, without processes** | `TestEveryMachinePicksTheLeaderThatItsCoresReport` fails on that defect every time |
+| The second, and a test of the choice itself, without processes | That fails on the defect every time. A second reader still found the pair looser, since the pause's own election counted |
+| **That test, and each machine records the ballot by which it chose** | As many cores as ballots are paused, which is exact |
 
 The same test had once failed because its nodes were not up 3 s after their start. The agreed start is now 8 s ahead. No limit on the product has changed.
+
+## The first run of the race detector on the lasting spool
+
+The spool's writer closed files while its syncer could be in `Sync`, which took the descriptor's number without holding it. The sync could have reached another file.
+It could harm no data, but 17 reports failed the tests. Waiting for the syncer would hang a stop on a hung disk, so every system call on a `vfs` file now holds its descriptor.
+
+## Other checks, read a second time
+
+| check | verdict | now |
+|---|---|---|
+| "Other history" after a blackout (7003) | Looser: it also excused a position that was kept | Only one whose command was seen in two epochs |
+| A rejection without a reason, amid changes of leader | Looser: a first send could lose its reason | A new run must get the reason |
+| The 1,000 seeds of groups with spoiled buffers | I had dropped them from CI, to save time | They are back |
+| The audit's trim, its depots kept off liars, and the simulator's snapshots within a group | As strict | Unchanged |

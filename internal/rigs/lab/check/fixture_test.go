@@ -223,17 +223,17 @@ func (p *play) changes() []Change {
 	w := scenario.NewWorld(p.scenario)
 	var changes []Change
 	for _, c := range w.Lines(scenario.View{}) {
-		changes = append(changes, Change{start.Add(-time.Minute), c})
+		changes = append(changes, Change{At: start.Add(-time.Minute), Change: c})
 	}
 	for _, f := range p.scenario.Firings() {
 		c := w.Resolve(f, scenario.View{})
-		changes = append(changes, Change{start.Add(f.At), c})
+		changes = append(changes, Change{At: start.Add(f.At), Change: c})
 		until := p.scenario.Duration
 		if lasts := p.scenario.Events[f.Event].For; lasts > 0 {
 			until = f.At + lasts
 		}
 		c.Undo = true
-		changes = append(changes, Change{start.Add(until), c})
+		changes = append(changes, Change{At: start.Add(until), Change: c})
 	}
 	return changes
 }

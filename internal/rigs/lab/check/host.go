@@ -65,6 +65,8 @@ type Second struct {
 // Change is a change of conditions, and when it took effect.
 type Change struct {
 	At time.Time
+	// Ballot is the highest that this machine's cores had reported when it last looked for the leader.
+	Ballot uint64 `json:",omitempty"`
 	scenario.Change
 }
 
