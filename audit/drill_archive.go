@@ -258,6 +258,7 @@ func (d *archiveDrill) restore(r restoring) {
 		w.trouble("the log was restored up to %d, and goes on at %d", last, index)
 	}
 	d.catchUp()
+	d.operate(append(d.archiving(), "--replace")...) // The next round's trim waits for this word.
 	for _, node := range w.nodes() {
 		w.eventually("a reading of the restored log at "+node, func() error { return d.read(node) })
 	}

@@ -25,6 +25,23 @@ func TestGuideForArchives(t *testing.T) {
 	s.undoMistake()
 	s.loseDisks(true)
 	s.loseDisks(false)
+	s.chooseArchive()
+}
+
+// chooseArchive makes a trim that waits for the operator's word after a restore.
+func (s *site) chooseArchive() {
+	const trim, word = "tidewater trim --before 2 --yes", "--register main --replace"
+	s.follow(adminMachine, archiveOnce)
+	if out, err := s.try(adminMachine, trim); err == nil || !strings.Contains(fmt.Sprint(out, err), word) {
+		s.t.Fatalf("the trim ends with %v, and prints %s", err, out)
+	}
+	if out, err := s.try(adminMachine, "tidewater status"); !strings.Contains(fmt.Sprint(out, err), word) {
+		s.t.Fatalf("status ends with %v, and prints %s", err, out)
+	}
+	for _, line := range []string{archiveOnce + " --replace", trim} {
+		_, err := s.try(adminMachine, line)
+		s.check(err)
+	}
 }
 
 func (s *site) undoMistake() {

@@ -19,7 +19,7 @@ type archiveCommand struct {
 	To         string        `help:"The archive: a folder, or s3://BUCKET/PREFIX. It is made if there is none." required:"" placeholder:"ARCHIVE"`
 	Follow     bool          `help:"Keep it up with the cluster, until interrupted."`
 	Register   *string       `help:"Register it under this name, as the cluster's one archive. The cores then delete nothing that it lacks, until \"tidewater archives release\"." placeholder:"NAME"`
-	Replace    bool          `help:"Let --register take the name from another archive, such as one that is lost. The cores keep all meanwhile."`
+	Replace    bool          `help:"Let --register take the name from another archive, such as one that is lost. The cores keep all meanwhile. After a restore, say that this store is the archive, and no outdated clone."`
 	Retain     *age          `help:"Delete from the archive what is older than this, such as 30d. The longest that any writer was given holds. Default: keep all." placeholder:"AGE"`
 	Shorten    bool          `help:"Let --retain replace a longer retention that the archive has." name:"shorten-retention"`
 	Repair     bool          `help:"Also read what it has, and replace what is damaged while the cores still have that."`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,9 +56,11 @@ func (c *trimCommand) Run(ctx context.Context) error {
 			return err
 		}
 		// The archive's last command always stays.
-		if waiting := client.Survey(ctx, targets, false).WaitingTrim(); waiting > 0 && waiting+1 >= c.Before {
-			return exitError{fmt.Errorf("nothing is trimmed yet: a trim before index %d is on record, and the next run of "+
-				"'tidewater archive' makes it; 'tidewater trim --cancel' calls it off", waiting), trimWaits}
+		report = client.Survey(ctx, targets, false)
+		if waiting := report.WaitingTrim(); waiting > 0 && waiting+1 >= c.Before {
+			next := cmp.Or(report.ArchiveDoubt(), "the next run of 'tidewater archive' makes it")
+			return exitError{fmt.Errorf("nothing is trimmed yet: a trim before index %d is on record, and %s; "+
+				"'tidewater trim --cancel' calls it off", waiting, next), trimWaits}
 		}
 	}
 	switch failed := printOutcomes(outcomes, "the oldest index is %d"); {

@@ -21,6 +21,8 @@ type Archive struct {
 	ReadsFormat uint32 `json:"reads_format"`
 	// TrimBefore is the index of a trim that waits for its writer, or 0.
 	TrimBefore uint64 `json:"trim_before"`
+	// Doubt says what an operator must do after a restore, before the cores delete anything.
+	Doubt string `json:"doubt,omitempty"`
 }
 
 // addArchives takes the word of the core whose log is longest, among those of the latest release.
@@ -34,7 +36,7 @@ func (r *Report) addArchives() {
 	}
 	for _, a := range best.GetAgreement().GetArchives() {
 		r.Archives = append(r.Archives, Archive{a.GetName(), a.GetLocation(), max(a.GetNextIndex(), 1) - 1,
-			a.GetLagSeconds(), a.GetReadsFormat(), a.GetTrimBeforeIndex()})
+			a.GetLagSeconds(), a.GetReadsFormat(), a.GetTrimBeforeIndex(), a.GetDoubt()})
 	}
 }
 
@@ -44,6 +46,14 @@ func (r Report) WaitingTrim() (before uint64) {
 		before = max(before, a.TrimBefore)
 	}
 	return before
+}
+
+// ArchiveDoubt returns that of the archive, as plain text.
+func (r Report) ArchiveDoubt() (doubt string) {
+	for _, a := range r.Archives {
+		doubt = cmp.Or(doubt, Plain(a.Doubt))
+	}
+	return doubt
 }
 
 // checkArchives returns an error if the cores would refuse a format because of the archives.

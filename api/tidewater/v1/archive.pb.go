@@ -44,8 +44,10 @@ type Archive struct {
 	// Set while an operator's trim does: the index before which that deletes.
 	TrimBeforeIndex uint64 `protobuf:"varint,10,opt,name=trim_before_index,json=trimBeforeIndex,proto3" json:"trim_before_index,omitempty"`
 	// Set from format 7 on. Only a store that has had the token is the archive. That is empty until a writer has passed one.
-	HasToken      bool   `protobuf:"varint,11,opt,name=has_token,json=hasToken,proto3" json:"has_token,omitempty"`
-	Token         string `protobuf:"bytes,12,opt,name=token,proto3" json:"token,omitempty"`
+	HasToken bool   `protobuf:"varint,11,opt,name=has_token,json=hasToken,proto3" json:"has_token,omitempty"`
+	Token    string `protobuf:"bytes,12,opt,name=token,proto3" json:"token,omitempty"`
+	// Set from a restore until an operator has said which store is the archive: why the cores delete nothing, and what to do.
+	Doubt         string `protobuf:"bytes,13,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Archive) GetHasToken() bool {
 func (x *Archive) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *Archive) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
 	}
 	return ""
 }
@@ -1073,10 +1082,12 @@ func (*ReportArchiveResponse) Descriptor() ([]byte, []int) {
 }
 
 type PassTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// An operator says that the store with the new token is the archive. After a restore, no other exchange is granted.
+	Chosen        bool `protobuf:"varint,4,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1141,13 @@ func (x *PassTokenRequest) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *PassTokenRequest) GetChosen() bool {
+	if x != nil {
+		return x.Chosen
+	}
+	return false
 }
 
 type PassTokenResponse struct {
@@ -1553,7 +1571,7 @@ var File_tidewater_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x03\n" +
+	"\x1atidewater/v1/archive.proto\x12\ftidewater.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa6\x03\n" +
 	"\aArchive\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
@@ -1569,7 +1587,8 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x11trim_before_index\x18\n" +
 	" \x01(\x04R\x0ftrimBeforeIndex\x12\x1b\n" +
 	"\thas_token\x18\v \x01(\bR\bhasToken\x12\x14\n" +
-	"\x05token\x18\f \x01(\tR\x05token\"\x8a\x01\n" +
+	"\x05token\x18\f \x01(\tR\x05token\x12\x14\n" +
+	"\x05doubt\x18\r \x01(\tR\x05doubt\"\x8a\x01\n" +
 	"\x0fArchiveQuestion\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12$\n" +
@@ -1631,11 +1650,12 @@ const file_tidewater_v1_archive_proto_rawDesc = "" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
 	"\freads_format\x18\x05 \x01(\rR\vreadsFormat\"\x17\n" +
-	"\x15ReportArchiveResponse\"F\n" +
+	"\x15ReportArchiveResponse\"^\n" +
 	"\x10PassTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"+\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x16\n" +
+	"\x06chosen\x18\x04 \x01(\bR\x06chosen\"+\n" +
 	"\x11PassTokenResponse\x12\x16\n" +
 	"\x06passed\x18\x01 \x01(\bR\x06passed\"\xc9\x01\n" +
 	"\x15ConfirmArchiveRequest\x12\x0e\n" +

@@ -23,7 +23,7 @@ type Registry struct {
 	Location string
 	// Name, unless empty, is that under which Admit registers the archive.
 	Name string
-	// Replace lets it take that name from any other archive.
+	// Replace lets it take that name from any other archive, and says after a restore that its store is the archive.
 	Replace bool
 	// Open, unless nil, leads ConfirmOthers to the store at a location.
 	Open func(location string) (archive.Store, error)
@@ -69,12 +69,14 @@ func (r *Registry) Admit(ctx context.Context, id string, marking archive.Marking
 	}
 }
 
-// checkNewcomer is for an archive that is not registered under its id. It refuses before anything is stored.
+// checkNewcomer is for an archive that is not registered under its id. It refuses before anything is stored, or returns ErrMoved.
 func (r *Registry) checkNewcomer(id string, meant *v1.Archive, registered []*v1.Archive) error {
 	switch {
 	case meant == nil && r.Name != "" && len(registered) > 0:
 		other := metadata.Archives{registered[0].GetName(): {Location: registered[0].GetLocation()}}
 		return &archive.RefusedError{Cause: other.RefuseAnother().Err()}
+	case r.Replace && archive.Succeeds(meant.GetId(), id): // Or the copy that it replaces would pass for a move again.
+		return archive.ErrMoved
 	case meant == nil || r.Replace:
 		return nil
 	case !archive.Succeeds(id, meant.GetId()):
@@ -162,13 +164,14 @@ func (r *Registry) Standing(ctx context.Context, id string) (archive.Standing, e
 	return archive.Standing{
 		Claimed: own.GetNextIndex(), Reported: own.GetReadsFormat() > 0, Question: questionFor(own),
 		ReportedTime: stream.Time(own.GetTime().AsTime().UnixMicro()),
-		HasToken:     own.GetHasToken(), Token: own.GetToken(), Replace: r.Replace,
+		HasToken:     own.GetHasToken(), Token: own.GetToken(), Doubt: own.GetDoubt(), Replace: r.Replace,
 	}, err
 }
 
 // PassToken implements archive.Registry.
 func (r *Registry) PassToken(ctx context.Context, id, from, to string) error {
-	response, err := call(ctx, r.Cluster, patience, &v1.PassTokenRequest{Id: id, From: from, To: to}, service.PassToken)
+	request := &v1.PassTokenRequest{Id: id, From: from, To: to, Chosen: r.Replace}
+	response, err := call(ctx, r.Cluster, patience, request, service.PassToken)
 	if err == nil && !response.GetPassed() {
 		return archive.ErrTokenPassed
 	}

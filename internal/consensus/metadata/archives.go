@@ -23,6 +23,8 @@ type Archive struct {
 	ReadsFormat stream.Format `json:"readsFormat,omitempty"`
 	// Token tells the archive from its outdated copies, from format 7 on.
 	Token string `json:"token,omitempty"`
+	// Restores is that of the last block in which the log knew which copy is the archive, from format 7 on.
+	Restores uint64 `json:"restores,omitempty"`
 	// Look is for format 6.
 	Look Look `json:"look,omitzero"`
 }
@@ -55,6 +57,19 @@ func (a Archives) Floor() (floor uint64, holder string) {
 }
 
 func lastBefore(nextIndex uint64) uint64 { return max(nextIndex, 1) - 1 }
+
+// ArchiveInDoubt refuses if no writer's word may delete anything at the end of a block. A restore takes the token back, so a
+// clone that was outdated since the backup has it too. Only an operator knows which is which: see PassToken.Chosen.
+func (s State) ArchiveInDoubt(block stream.Header) Verdict {
+	for name, archive := range s.Archives { // There is at most one.
+		if s.recordsWishes() && archive.Restores != block.Restores {
+			return refuse(Overtaken, "since a restore, the cores cannot tell the archive %s from an outdated clone, "+
+				"and delete nothing; make sure that its latest copy is mounted, and run 'tidewater archive' on that once "+
+				"with --register %[1]s --replace", name)
+		}
+	}
+	return Verdict{}
+}
 
 // RefuseAnother is the verdict on a registration beside these, of which there must be one.
 func (a Archives) RefuseAnother() Verdict {
@@ -91,7 +106,7 @@ func (r RegisterArchive) apply(s *State, block stream.Header) Verdict {
 	case known && name != r.Name:
 		return refuse(NameTaken, "this archive is already registered, as %s", name)
 	case taken && !known && r.Replaces == archive.ID && block.Format >= stream.Format6:
-		archive = Archive{ID: r.ID, Since: block.Number}
+		archive = Archive{ID: r.ID, Since: block.Number, Restores: archive.Restores} // A follower may register a move.
 		s.forgetExpiry()
 	case taken && !known:
 		return refuse(NameTaken, "another archive is registered as %s, at %s; choose another name, "+
@@ -102,6 +117,9 @@ func (r RegisterArchive) apply(s *State, block stream.Header) Verdict {
 		return refuse(tooManyArchives, "%d archives are registered, which is the most", maxArchives)
 	case !known:
 		archive = Archive{ID: r.ID, Since: block.Number}
+		if s.recordsWishes() {
+			archive.Restores = block.Restores
+		}
 	}
 	if s.Archives == nil {
 		s.Archives = Archives{}
@@ -158,19 +176,28 @@ type PassToken struct {
 	ID   string `json:"id"`
 	From string `json:"from,omitempty"`
 	To   string `json:"to"`
+	// Chosen is an operator's word that the store which has To is the archive. It ends the doubt after a restore in the
+	// very change that outdates all other copies. Until then the token stays, so that no copy outdates another.
+	Chosen bool `json:"chosen,omitempty"`
 }
 
 // Kind implements Change.
 func (PassToken) Kind() string { return "pass token" }
 
-func (p PassToken) apply(s *State, _ stream.Header) Verdict {
+func (p PassToken) apply(s *State, block stream.Header) Verdict {
 	name, known := s.Archives.nameOf(p.ID)
 	archive := s.Archives[name]
 	isRepeat := archive.Token == p.To
 	if !s.recordsWishes() || !known || (archive.Token != p.From && !isRepeat) {
 		return refuse(TokenPassed, "the archive has another token by now")
 	}
-	archive.Token = p.To
+	if isRepeat {
+		return Verdict{}
+	}
+	if doubt := s.ArchiveInDoubt(block); doubt.Refusal != "" && !p.Chosen {
+		return refuse(TokenPassed, "%s", doubt.Text)
+	}
+	archive.Token, archive.Restores = p.To, block.Restores
 	s.Archives[name] = archive
 	return Verdict{}
 }

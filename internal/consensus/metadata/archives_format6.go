@@ -73,7 +73,7 @@ func (s *State) adoptInquiry(block stream.Header) {
 	s.Inquiry = Inquiry{}
 	s.KeepsVersion++ // An Expire that is under way may be that trim's.
 	for name, a := range s.Archives {
-		a.Look = Look{}
+		a.Look, a.Restores = Look{}, block.Restores // Its writers have released commands since any earlier restore.
 		s.Archives[name] = a
 	}
 }

@@ -44,9 +44,12 @@ type NoteCopies struct {
 // Kind implements Change.
 func (NoteCopies) Kind() string { return "note copies" }
 
-func (n NoteCopies) apply(s *State, _ stream.Header) Verdict {
+func (n NoteCopies) apply(s *State, block stream.Header) Verdict {
 	if _, known := s.Archives.nameOf(n.ID); !known {
 		return Verdict{}
+	}
+	if doubt := s.ArchiveInDoubt(block); doubt.Refusal != "" {
+		return doubt
 	}
 	for i, r := range s.Replaced {
 		if slices.Contains(n.Numbers, NumberOf(r.Snapshot.Snapshot)) && !slices.Contains(r.CopiedBy, n.ID) {

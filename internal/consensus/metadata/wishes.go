@@ -86,7 +86,7 @@ func (s State) QuestionFor(a Archive, block stream.Header) Question {
 	}
 	open := s.OpenWishes(block)
 	before := max(s.due(open.Trim), s.due(open.Expiry))
-	if before <= max(s.DeletedBefore(), 1) {
+	if before <= max(s.DeletedBefore(), 1) || s.ArchiveInDoubt(block).Refusal != "" {
 		return Question{}
 	}
 	return Question{LastIndex: before}
@@ -114,6 +114,9 @@ func (c Clear) apply(s *State, block stream.Header) Verdict {
 		return refuse(Overtaken, "the archive's registration has changed meanwhile")
 	case c.Branch != block.Branch.Number:
 		return refuse(Overtaken, "a blackout may have undone what the archive has")
+	}
+	if doubt := s.ArchiveInDoubt(block); doubt.Refusal != "" {
+		return doubt
 	}
 	assert.That(len(s.Archives) == 1, "one archive is registered, so its writer's word is all that a deletion needs")
 	open, found := s.OpenWishes(block), lastBefore(c.NextIndex)

@@ -75,7 +75,7 @@ func (s *Service) ReportArchive(ctx context.Context, r *connect.Request[v1.Repor
 // PassToken implements ArchiveService.
 func (s *Service) PassToken(ctx context.Context, r *connect.Request[v1.PassTokenRequest],
 ) (*connect.Response[v1.PassTokenResponse], error) {
-	pass := metadata.PassToken{ID: r.Msg.GetId(), From: r.Msg.GetFrom(), To: r.Msg.GetTo()}
+	pass := metadata.PassToken{ID: r.Msg.GetId(), From: r.Msg.GetFrom(), To: r.Msg.GetTo(), Chosen: r.Msg.GetChosen()}
 	if pass.To == "" || max(len(pass.ID), len(pass.From), len(pass.To)) > maxTokenBytes {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("an id and a token have 1 to %d bytes", maxTokenBytes))
 	}

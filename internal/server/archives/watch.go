@@ -65,7 +65,7 @@ func (s *Service) measure(state metadata.State) *watched {
 		shown := &v1.Archive{
 			Name: name, Id: a.ID, Location: a.Location, NextIndex: a.NextIndex, LagSeconds: lag.Seconds(), Problem: a.Problem,
 			ReadsFormat: uint32(a.ReadsFormat), TrimBeforeIndex: state.WaitingTrim(last),
-			HasToken: state.FormatInForce() >= stream.Format7, Token: a.Token,
+			HasToken: state.FormatInForce() >= stream.Format7, Token: a.Token, Doubt: state.ArchiveInDoubt(last).Text,
 		}
 		if a.Time != 0 {
 			shown.Time = timestamppb.New(a.Time.UTC())
@@ -74,6 +74,9 @@ func (s *Service) measure(state metadata.State) *watched {
 			shown.Question = &v1.ArchiveQuestion{LastIndex: q.LastIndex, AskedInBlock: q.AskedIn, ExpiringBeforeIndex: q.Expiring}
 		}
 		w.archives = append(w.archives, shown)
+		if shown.GetDoubt() != "" {
+			w.warnings = append(w.warnings, shown.GetDoubt())
+		}
 		if lag > behindAfter {
 			w.warnings = append(w.warnings, fmt.Sprintf("the archive %s is over a minute behind, and the cores keep "+
 				"all that it lacks until their disks are full; check 'tidewater archive --follow' and %s, "+

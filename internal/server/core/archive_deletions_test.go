@@ -146,6 +146,9 @@ func TestAWaitingTrimIsCalledOff(t *testing.T) {
 				objects, _ := c.archiveSix()
 				c.wishToTrim(4, true)
 				callOff(c)
+				if name == "by a restore" {
+					c.choose(objects)
+				}
 				c.archiveOnce(objects)
 				c.must(c.wrongExpiry())
 				c.trimByWriter(objects, 3)

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/tidewater/internal/client/remote"
 	"tidewater.example/tidewater/internal/consensus/metadata"
 	"tidewater.example/tidewater/internal/network/identity"
-	"tidewater.example/tidewater/internal/rigs/knownbug"
 	"tidewater.example/tidewater/internal/rigs/virtual"
 	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/archivetest"
@@ -106,23 +105,6 @@ func TestTheLastReportCountsUntilTheFirstToken(t *testing.T) {
 			c.archiveOnce(original)
 		})
 	}
-}
-
-func TestACloneThatWasOutdatedBeforeARestoreReleasesNoCommands(t *testing.T) {
-	var failure error
-	virtual.Test(t, func(t *testing.T) {
-		c, original := newCluster(t, 1), new(archivetest.Store)
-		c.archiveOnce(original)
-		cloned := clone{copyOf(original), original, ""}
-		c.submitApart(c.dial(), 3)
-		backup := c.backUp()
-		c.archiveOnce(original)
-		c.restoreAndGoOn(backup)
-		c.outliveRetention()
-		_ = c.archiveAs("archiver", "", cloned) // It may refuse.
-		failure = c.wrongExpiry()
-	})
-	knownbug.Always(t, "After a restore, an outdated clone of an archive can take its original's place", failure)
 }
 
 func TestACloneThatLacksWhatTheBackupReportsReleasesNoCommands(t *testing.T) {

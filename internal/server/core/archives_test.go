@@ -352,6 +352,7 @@ func TestARestoreDoesNotUndoTheMoveOfAnArchive(t *testing.T) {
 		}
 		c.archiveOnce(moved)
 		c.checkArchive(moved, 1)
+		c.choose(moved)
 		c.trimByWriter(moved, 5)
 	})
 }

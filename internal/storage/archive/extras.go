@@ -126,7 +126,10 @@ func (s *session) storeReplaced(ctx context.Context, head Head) (err error) {
 		}
 	}
 	if isNews && s.Registry != nil {
-		if noteErr := s.noteCopies(ctx, copied); noteErr != nil {
+		switch noteErr := s.noteCopies(ctx, copied); {
+		case errors.Is(noteErr, errInDoubt):
+			return err
+		case noteErr != nil:
 			return errors.Join(err, noteErr)
 		}
 	}

@@ -54,6 +54,9 @@ func (s *session) noteProgress(ctx context.Context, problem string) error {
 	if errors.Is(err, errOutdated) {
 		return err
 	}
+	if errors.Is(err, errInDoubt) {
+		err = nil
+	}
 	return cmp.Or(s.report(ctx, last, problem), err) // A full store takes no token, and the cores must hear of that.
 }
 

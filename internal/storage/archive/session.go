@@ -29,6 +29,8 @@ type session struct {
 	reporting chan struct{}
 	// passing is full during an exchange of the token, and guards the Writer's pass.
 	passing chan struct{}
+	// toldOfDoubt logs a Standing's Doubt.
+	toldOfDoubt sync.Once
 
 	// Each of these belongs to one of the session's jobs.
 	noted     noted

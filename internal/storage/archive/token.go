@@ -5,6 +5,7 @@ package archive
 // Of two copies only one can win that exchange, and the other never gets the new token.
 //
 // The invariant: the cores take a writer's word only from the one line of copies that has had every token.
+// A restore breaks that line, and only an operator mends it: see metadata.State.ArchiveInDoubt.
 
 import (
 	"context"
@@ -34,6 +35,9 @@ var errOutdated = errors.New("another copy of this archive has been written sinc
 
 var errTokenLost = errors.New("is now an earlier copy of the archive, or a clone, so the cores delete nothing. Mount the " +
 	"latest copy again. If that is gone, run once with --register and --replace")
+
+// errInDoubt is no failure: the writer goes on copying, and releases nothing.
+var errInDoubt = errors.New("no operator has said since the restore which store is the archive")
 
 // token is the name of such an object: an epoch as readers know it, a count, and random text with the token's reach.
 // The first two rise from each token to the next.
@@ -145,9 +149,13 @@ func (s *session) tryToPassToken(ctx context.Context) error {
 	if a.goesBeyond(s.epochFolder) {
 		return errOtherHistory
 	}
+	if standing.Doubt != "" && !standing.Replace { // Only a store that may be the archive is told how to become it.
+		s.toldOfDoubt.Do(func() { s.logger().Warn(standing.Doubt) })
+		return errInDoubt
+	}
 	last := token(standing.Token)
-	if last == "" && len(stored) > 0 { // The archive was moved, or registered anew.
-		last = slices.Max(stored)
+	if last == "" || standing.Doubt != "" { // After a move, a new registration or a restore, clones may have later ones than the log.
+		last = slices.Max(append(stored, last))
 	}
 	reach := s.reach().NextIndex()
 	if s.lacking.Load() {

@@ -100,6 +100,8 @@ type Standing struct {
 	// HasToken is set for a registered archive from format 7 on. Token is empty until a writer has passed one.
 	HasToken bool
 	Token    string
+	// Doubt, unless empty, says that a restore has left it to an operator which copy is the archive, and how to tell it.
+	Doubt string
 	// Replace is the operator's word that the writer's store takes the place of any other copy.
 	Replace bool
 }
