@@ -35,6 +35,9 @@ type SubscriberConfig struct {
 // stalls or falls out of touch with the cores, a subscription goes on at the next, with
 // no gap and no repeat. It checks the cores' signature on all that it delivers.
 // A subscription also ends, with the reason, if every node refuses the credentials.
+//
+// It leaves a node after 1 s of silence. Before it ends with a [*TrimmedError], a [*LostError], an
+// [*EpochError] or an [*UnknownHistoryError], it asks its other nodes, for up to a minute.
 type Subscriber struct {
 	Reader
 	end context.CancelFunc

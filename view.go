@@ -41,8 +41,8 @@ var (
 	errViewClosed = errors.New("the view is closed")
 )
 
-// View reads the latest commands of keys from receivers, whose word it takes. When one fails, is slow or refuses, it asks
-// the next, for as long as a call's context lasts. Its methods may be called concurrently.
+// View reads the latest commands of keys from receivers, whose word it takes. When one fails, refuses or is silent
+// for 0.5 s, it asks the next, for as long as a call's context lasts. Its methods may be called concurrently.
 type View struct {
 	local     bool
 	addresses []string

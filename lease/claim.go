@@ -24,9 +24,15 @@ type Claim struct {
 	// ID, if set, is unique to the attempt, and should be a fresh UUID of version 7. A Claim with the same ID, at
 	// any replica, keeps its place in line or extends its lease. It is then up to the caller to [Client.Withdraw].
 	// Once it is withdrawn, or its lease has ended, a repeat fails with [ErrEnded].
+	// Between two calls the place is kept, unless its turn comes, so prefer one long wait to many short ones.
 	//
-	// The table forgets old attempts, and then refuses every such UUID that is as old. Any other ID is remembered until
-	// [MaxEnded] more have ended. After that a Claim that was under way is still refused, but a new one is a new attempt.
+	// Such a UUID begins with its time. The table remembers an ended attempt for a day from that time, and up to
+	// [MaxEnded] of them. Once it forgets one, it refuses every such UUID that is as old. UUIDs that are over a
+	// minute ahead of the cores may take half of that room, and are then refused.
+	//
+	// Any other ID is remembered until [MaxEnded] more have ended. After that a new Claim is a new attempt. One that was
+	// under way when its attempt ended is still refused, however long it was held up and whatever its caller's clock
+	// says. So, once, may be a Claim whose replica is further behind than all of those that are remembered.
 	ID string
 	// Patience is how long to wait in line. With 0 the Claim fails at once if the name is
 	// taken, and with [Forever] only the context bounds it.

@@ -26,6 +26,7 @@ var errNoVerdict = errors.New("no verdict came in time")
 
 // SafeFor returns for how long a holder may count on a lease, by its own monotonic clock,
 // from when it asked for it. A time service may slew that clock, and the leader's, by a tenth each.
+// So it leaves out a fifth of the time to live, and at least 0.5 s.
 func SafeFor(ttl time.Duration) time.Duration { return max(ttl-max(500*time.Millisecond, ttl/5), 0) }
 
 // Hold waits in line for a name, runs work while it renews the lease, and then releases it.

@@ -1,9 +1,3 @@
-// Package lease grants named leases: locks that end by themselves unless they are
-// renewed. A [Table] is the replicated state, and a [Client] makes the calls.
-//
-// A holder can stall, and wake after its lease has ended. So what a lease guards must
-// check its Token: with [Table.Holds] if it is in the replicated state, and otherwise
-// by refusing any token lower than the highest that it has seen.
 package lease
 
 import (

@@ -35,6 +35,8 @@ type State[V any] interface {
 
 // Source is a [tidewater.Receiver] or a [tidewater.Subscriber], or what their Named or Keys returns.
 // With the key of any lease, a replica gets the requests for all leases, and every command from before v0.4.0.
+// One that reads only some keys needs an Application of its own, since its snapshots hold only a part of
+// the state. If it keeps leases, include "tidewater/lease/".
 type Source interface {
 	FromSnapshot(tidewater.RestoreFunc) tidewater.Reader
 }
@@ -56,6 +58,7 @@ type Config struct {
 	LeapBeyond uint64
 	// PublishEvery, unless 0, is how often the replica publishes its state, if that has
 	// moved. A cluster needs only two or three replicas that do.
+	// Nothing is applied while Snapshot writes to a file in TMPDIR, unless the state is a [Freezer].
 	PublishEvery time.Duration
 	// Logger is told when publishing or restoring fails. It defaults to [slog.Default].
 	Logger *slog.Logger

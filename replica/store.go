@@ -12,6 +12,8 @@ import (
 // Store is a [State] that outlasts its process, as in a database. It keeps its position
 // with its data, so each command takes effect once across crashes. No two of its methods
 // run at once, or beside a function given to [Replica.Await].
+//
+// One that must see every command returns an error from Restore, and starts from tidewater.From(1).
 type Store[V any] interface {
 	// Position returns the one that was stored last, or the zero one if the store is new.
 	Position(context.Context) (tidewater.Position, error)

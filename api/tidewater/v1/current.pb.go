@@ -413,6 +413,7 @@ type Straggler struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Receiver string                 `protobuf:"bytes,1,opt,name=receiver,proto3" json:"receiver,omitempty"`
 	// "behind", "silent", "unattended", "absent", "unrecorded", "shared", "crowded", "unknown" or "diverged", as in docs/current.md.
+	// Towards the 128 workers of "crowded", a name whose workers have ids counts as one more.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The last index that it says it has applied, or 0.
 	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`

@@ -81,6 +81,7 @@ type GetResponse struct {
 	// In the order of the request. A key that has no command is left out. Each has its proof.
 	Commands []*Command `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The answer reflects every command before it, and no other. Give it to a condition, or subscribe from it.
+	// It advances over all keys, so it is fresh even if the view's own are quiet.
 	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The epoch of each of the commands, as the view got it.
 	Epochs        []uint64 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`

@@ -27,9 +27,10 @@ const (
 	RejectReason_REJECT_REASON_UNSPECIFIED RejectReason = 0
 	// A command since the position has one of the keys.
 	RejectReason_REJECT_REASON_CHANGED RejectReason = 1
-	// The position is older than the cores' window. Read again.
+	// The position is over 262,144 commands back, which is 6.5 s at 40,000 a second, or from before format 7.
+	// Read again: a position moves on across other keys too, so that helps even if these keys are idle.
 	RejectReason_REJECT_REASON_TOO_OLD RejectReason = 2
-	// The position is not known to be of this history.
+	// The position is not known to be of this history, or lies past its end.
 	RejectReason_REJECT_REASON_OTHER_HISTORY RejectReason = 3
 )
 

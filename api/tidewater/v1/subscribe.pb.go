@@ -145,7 +145,9 @@ func (x *SubscribeRequest) GetHeadsOnly() bool {
 type SubscribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commands' epoch and proof. Store both with the index. A proof is up to 512 letters,
-	// digits, '-' or '_'. Commands from a log of format 1 or 2 have none.
+	// digits, '-' or '_'. Commands from a log of format 1 or 2 have none. It has a hash of the history, and
+	// lists its latest restores and blackouts, with which it grows from about 50 characters. One that is cut
+	// short or changed is refused.
 	Epoch    uint64     `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Proof    string     `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -653,6 +655,25 @@ func (x *LocateResponse) GetIndex() uint64 {
 }
 
 // Subscriber names an application, so that a node shows its lag and misses it when it has gone.
+//
+// Give a name and an instance. Each Read then reports all before its index as applied, and must come within
+// 5 s of the last. With Subscribe, call Report about once a second. At any node but your own, set guest, and go
+// on calling Report at your own, with keys. Set stray too until your own has answered, and then call Report
+// once without it at each node where you have set it.
+//
+// A worker is a node, a name and an id. Await, a retention, "finalize --check" and the list of who was late
+// all wait for the workers that the roster declares. Reading never waits for that declaration.
+//
+// A worker with an id may change its keys. Without an id no process is ever ended, and one that starts after
+// another has ended is the same worker. A worker without an id becomes shared if:
+//   - two processes are connected at once for over a second. A dead machine's connection lasts 30 s;
+//   - a Read that it has given up arrives after later ones; or
+//   - it drops keys that it has read, or changes over 8 KiB of prefixes.
+//
+// Any worker becomes shared if it is used with other credentials than its first.
+//
+// A retry may be a second process, so without an id it delays the yes of Await: by 5 s if it asks for
+// commands again, and for as long as its earlier call stays open.
 type Subscriber struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit.
@@ -1427,6 +1448,12 @@ func (x *Evidence) GetWarrant() []byte {
 
 // EpochChanged says that the cluster was restored, formatted again, or put back from copies of
 // its disks.
+//
+// The last commands before a crash that costs disks, or on a restored disk, may come back under a new epoch.
+// Only the hash in a proof shows that they are the same. So a reader is told to undo them, and gets them again,
+// if its last command is trimmed or undone, or if its proof has no hash. That of a read index mostly has one,
+// from format 7 on. A receiver that has run since it delivered the command supplies the proof, except to a Go
+// Subscriber, which trusts no receiver.
 type EpochChanged struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's epoch now.
@@ -1509,6 +1536,9 @@ func (x *EpochChanged) GetGone() bool {
 }
 
 // UnknownHistory says that nothing shows which of the caller's commands the cluster has. It may have all, or none.
+//
+// The cluster and a proof each recall eight restores and eight blackouts, and the histories may have parted earlier.
+// Without a proof, or with one from before format 7, one blackout after the restored backup is enough for that.
 type UnknownHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's epoch now.

@@ -50,6 +50,10 @@ const (
 type IndexServiceClient interface {
 	// ReadIndex returns an index that is at least that of every command acknowledged before the call. It commits
 	// nothing. It fails with UNAVAILABLE if no majority of the cores has answered in two seconds.
+	//
+	// A state is current once it has applied that index and has the answer's epoch, or a page has that as its
+	// current_epoch. If the state's epoch is later, ask again. After a blackout that can take a new command, so at
+	// exactly that index accept last_epoch too. To subscribe from the answer, give its epoch and its proof.
 	ReadIndex(context.Context, *connect.Request[v1.ReadIndexRequest]) (*connect.Response[v1.ReadIndexResponse], error)
 }
 
@@ -87,6 +91,10 @@ func (c *indexServiceClient) ReadIndex(ctx context.Context, req *connect.Request
 type IndexServiceHandler interface {
 	// ReadIndex returns an index that is at least that of every command acknowledged before the call. It commits
 	// nothing. It fails with UNAVAILABLE if no majority of the cores has answered in two seconds.
+	//
+	// A state is current once it has applied that index and has the answer's epoch, or a page has that as its
+	// current_epoch. If the state's epoch is later, ask again. After a blackout that can take a new command, so at
+	// exactly that index accept last_epoch too. To subscribe from the answer, give its epoch and its proof.
 	ReadIndex(context.Context, *connect.Request[v1.ReadIndexRequest]) (*connect.Response[v1.ReadIndexResponse], error)
 }
 
@@ -127,6 +135,8 @@ type AwaitServiceClient interface {
 	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone,
 	// or an UnknownHistory detail if the cluster does not recall its epoch.
 	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
+	//
+	// A core counts only if it has a declared worker of the name. A core takes 128 of these calls at once.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
 }
 
@@ -167,6 +177,8 @@ type AwaitServiceHandler interface {
 	// without a majority, and with FAILED_PRECONDITION and an EpochChanged detail if the command was undone,
 	// or an UnknownHistory detail if the cluster does not recall its epoch.
 	// After a restore, it fails with ABORTED in place of a yes until the roster has the authority's receivers.
+	//
+	// A core counts only if it has a declared worker of the name. A core takes 128 of these calls at once.
 	Await(context.Context, *connect.Request[v1.AwaitRequest]) (*connect.Response[v1.AwaitResponse], error)
 }
 

@@ -46,6 +46,7 @@ type LatestServiceClient interface {
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// List returns a page of the latest commands under a prefix, in the order of their keys' bytes. It fails with
 	// ABORTED for a page of another receiver, or of a view that was since restarted or rebuilt. Then list anew.
+	// A receiver serves 32 pages at once, and past that fails with RESOURCE_EXHAUSTED. Then ask for the same page again.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 }
 
@@ -100,6 +101,7 @@ type LatestServiceHandler interface {
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
 	// List returns a page of the latest commands under a prefix, in the order of their keys' bytes. It fails with
 	// ABORTED for a page of another receiver, or of a view that was since restarted or rebuilt. Then list anew.
+	// A receiver serves 32 pages at once, and past that fails with RESOURCE_EXHAUSTED. Then ask for the same page again.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
 }
 

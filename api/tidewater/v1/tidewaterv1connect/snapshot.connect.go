@@ -53,6 +53,8 @@ const (
 // PublishServiceClient is a client for the tidewater.v1.PublishService service.
 type PublishServiceClient interface {
 	// Publish answers once the snapshot and its commit are on a majority's disks.
+	// A core takes four uploads at a time. Beside an application's two snapshots it needs room for the next,
+	// and for one that is still being read. Up to three replaced ones stay for a minute after their last use.
 	Publish(context.Context) *connect.ClientStreamForClient[v1.PublishRequest, v1.PublishResponse]
 	// Check fails as Publish would before its first byte, which spares an upload.
 	Check(context.Context, *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error)
@@ -103,6 +105,8 @@ func (c *publishServiceClient) Check(ctx context.Context, req *connect.Request[v
 // PublishServiceHandler is an implementation of the tidewater.v1.PublishService service.
 type PublishServiceHandler interface {
 	// Publish answers once the snapshot and its commit are on a majority's disks.
+	// A core takes four uploads at a time. Beside an application's two snapshots it needs room for the next,
+	// and for one that is still being read. Up to three replaced ones stay for a minute after their last use.
 	Publish(context.Context, *connect.ClientStream[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error)
 	// Check fails as Publish would before its first byte, which spares an upload.
 	Check(context.Context, *connect.Request[v1.CheckRequest]) (*connect.Response[v1.CheckResponse], error)
@@ -153,6 +157,8 @@ func (UnimplementedPublishServiceHandler) Check(context.Context, *connect.Reques
 // SnapshotAdminServiceClient is a client for the tidewater.v1.SnapshotAdminService service.
 type SnapshotAdminServiceClient interface {
 	// WithdrawSnapshot takes back one snapshot, so that readers get the one before.
+	// A node that is cut off from the cores starts no reader from a snapshot, but may take 4 s to
+	// notice that. "tidewater snapshots withdraw" waits so long.
 	WithdrawSnapshot(context.Context, *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error)
 	// RetireLine deletes an application's snapshots, which then hold back no trim.
 	RetireLine(context.Context, *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error)
@@ -219,6 +225,8 @@ func (c *snapshotAdminServiceClient) NameLine(ctx context.Context, req *connect.
 // service.
 type SnapshotAdminServiceHandler interface {
 	// WithdrawSnapshot takes back one snapshot, so that readers get the one before.
+	// A node that is cut off from the cores starts no reader from a snapshot, but may take 4 s to
+	// notice that. "tidewater snapshots withdraw" waits so long.
 	WithdrawSnapshot(context.Context, *connect.Request[v1.WithdrawSnapshotRequest]) (*connect.Response[v1.WithdrawSnapshotResponse], error)
 	// RetireLine deletes an application's snapshots, which then hold back no trim.
 	RetireLine(context.Context, *connect.Request[v1.RetireLineRequest]) (*connect.Response[v1.RetireLineResponse], error)

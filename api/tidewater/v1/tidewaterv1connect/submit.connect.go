@@ -54,6 +54,8 @@ const (
 // SubmitServiceClient is a client for the tidewater.v1.SubmitService service.
 type SubmitServiceClient interface {
 	// Register hands out a new client id, which only the caller's name may use.
+	// The cores remember 65,536 clients without a session. They then forget those that have
+	// been idle longest, but each name keeps a share. A restore forgets all.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
 	// Prepare changes nothing. It returns its request with replaces set, to be given to Open.
 	Prepare(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error)
@@ -100,6 +102,16 @@ type SubmitServiceClient interface {
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After
 	// the client's last request, the core answers what is left and ends the call.
+	//
+	// A client must:
+	//  1. Keep at most 8,192 commands unanswered, and read while it writes.
+	//  2. Send all that is unanswered again, from the oldest, after resend, after an EARLY verdict,
+	//     and on a new call.
+	//  3. Call a command refused only if each attempt at it, and at every later command, got REFUSED,
+	//     FORBIDDEN or WITHDRAWN.
+	//  4. Stop after CONFLICT or SUPERSEDED, since another caller uses the id or the session.
+	//  5. Send groups only while the call's latest response has takes_groups, since a core of v0.5.0
+	//     drops them in silence.
 	Pipeline(context.Context) *connect.BidiStreamForClient[v1.PipelineRequest, v1.PipelineResponse]
 }
 
@@ -208,6 +220,8 @@ func (c *submitServiceClient) Pipeline(ctx context.Context) *connect.BidiStreamF
 // SubmitServiceHandler is an implementation of the tidewater.v1.SubmitService service.
 type SubmitServiceHandler interface {
 	// Register hands out a new client id, which only the caller's name may use.
+	// The cores remember 65,536 clients without a session. They then forget those that have
+	// been idle longest, but each name keeps a share. A restore forgets all.
 	Register(context.Context, *connect.Request[v1.RegisterRequest]) (*connect.Response[v1.RegisterResponse], error)
 	// Prepare changes nothing. It returns its request with replaces set, to be given to Open.
 	Prepare(context.Context, *connect.Request[v1.OpenRequest]) (*connect.Response[v1.OpenRequest], error)
@@ -254,6 +268,16 @@ type SubmitServiceHandler interface {
 	// Pipeline carries one client's commands, many at a time. When the core falls
 	// behind it stops reading, so a client must read and write concurrently. After
 	// the client's last request, the core answers what is left and ends the call.
+	//
+	// A client must:
+	//  1. Keep at most 8,192 commands unanswered, and read while it writes.
+	//  2. Send all that is unanswered again, from the oldest, after resend, after an EARLY verdict,
+	//     and on a new call.
+	//  3. Call a command refused only if each attempt at it, and at every later command, got REFUSED,
+	//     FORBIDDEN or WITHDRAWN.
+	//  4. Stop after CONFLICT or SUPERSEDED, since another caller uses the id or the session.
+	//  5. Send groups only while the call's latest response has takes_groups, since a core of v0.5.0
+	//     drops them in silence.
 	Pipeline(context.Context, *connect.BidiStream[v1.PipelineRequest, v1.PipelineResponse]) error
 }
 

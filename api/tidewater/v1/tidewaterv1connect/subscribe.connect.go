@@ -54,10 +54,15 @@ const (
 type SubscribeServiceClient interface {
 	// Subscribe streams commands in order, without end. While there are none it
 	// sends an empty response twice a second. It ends with UNAVAILABLE when the
-	// node shuts down.
+	// node shuts down. A subscriber may stop reading for any time. Many subscribers at one
+	// node get their responses in bunches, up to 50 ms apart.
 	Subscribe(context.Context, *connect.Request[v1.SubscribeRequest]) (*connect.ServerStreamForClient[v1.SubscribeResponse], error)
 	// Read returns the next commands, or none if none came within two seconds.
 	// It is the plain form, for curl.
+	//
+	// A page has all that existed at the call, up to its limit, unless that takes the node over half a
+	// second to fetch. The node keeps what it has fetched ahead for two minutes. An empty page that is not
+	// stale means that the stream is idle, unless its next_index has moved. It too may bring a new epoch.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
 	// Locate finds the index from which to read all commands since a time.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
@@ -169,10 +174,15 @@ func (c *subscribeServiceClient) ReadSnapshot(ctx context.Context, req *connect.
 type SubscribeServiceHandler interface {
 	// Subscribe streams commands in order, without end. While there are none it
 	// sends an empty response twice a second. It ends with UNAVAILABLE when the
-	// node shuts down.
+	// node shuts down. A subscriber may stop reading for any time. Many subscribers at one
+	// node get their responses in bunches, up to 50 ms apart.
 	Subscribe(context.Context, *connect.Request[v1.SubscribeRequest], *connect.ServerStream[v1.SubscribeResponse]) error
 	// Read returns the next commands, or none if none came within two seconds.
 	// It is the plain form, for curl.
+	//
+	// A page has all that existed at the call, up to its limit, unless that takes the node over half a
+	// second to fetch. The node keeps what it has fetched ahead for two minutes. An empty page that is not
+	// stale means that the stream is idle, unless its next_index has moved. It too may bring a new epoch.
 	Read(context.Context, *connect.Request[v1.ReadRequest]) (*connect.Response[v1.ReadResponse], error)
 	// Locate finds the index from which to read all commands since a time.
 	Locate(context.Context, *connect.Request[v1.LocateRequest]) (*connect.Response[v1.LocateResponse], error)
