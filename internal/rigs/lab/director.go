@@ -228,7 +228,9 @@ func (d *director) log(c scenario.Change, action scenario.Action) bool {
 	}
 	mine := action == scenario.SetLink || len(c.Who) > 0 && slices.ContainsFunc(slices.Concat(c.Who, c.From), d.owns)
 	if mine {
-		d.note(func(h *check.Host) { h.Changes = append(h.Changes, check.Change{At: time.Now(), Ballot: d.ballot, Change: c}) })
+		d.note(func(h *check.Host) {
+			h.Changes = append(h.Changes, check.Change{At: time.Now(), Ballot: d.ballot, Change: c})
+		})
 	}
 	return mine
 }
