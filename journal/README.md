@@ -24,6 +24,7 @@ their words and paths. [The manual](../README.md#documentation) describes today'
 | The archive's objects | [1020](decisions/1020-the-archives-objects.md) | current |
 | Anybody may look into an archive before a trim | [2200](decisions/2200-a-report-is-no-licence-to-delete.md) | superseded by [4050](decisions/4050-only-the-writer-deletes.md) |
 | Only an archive's writer lets the cores delete | [4050](decisions/4050-only-the-writer-deletes.md), [5100](decisions/5100-an-archives-token.md) | current |
+| After a restore, an operator says which store is the archive | [8201](decisions/8201-the-operator-says-which-store-is-the-archive-after-a-restore.md) | current |
 | A position proves its history | [125](decisions/0125-a-position-proves-its-history.md) | current; [4200](decisions/4200-a-proof-carries-its-forks.md) adds its forks |
 | Histories are signed, and only `found` begins one | [930](decisions/0930-signed-histories.md), [4150](decisions/4150-only-found-begins-a-history.md) | current |
 | A change of format rolls | [1130](decisions/1130-rolling-formats.md), [4000](decisions/4000-older-data-reaches-format-6-first.md) | current |
