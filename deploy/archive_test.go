@@ -38,10 +38,9 @@ func (s *site) chooseArchive() {
 	if out, err := s.try(adminMachine, "tidewater status"); !strings.Contains(fmt.Sprint(out, err), word) {
 		s.t.Fatalf("status ends with %v, and prints %s", err, out)
 	}
-	for _, line := range []string{archiveOnce + " --replace", trim} {
-		_, err := s.try(adminMachine, line)
-		s.check(err)
-	}
+	s.follow(adminMachine, archiveOnce+" --replace")
+	_, err := s.try(adminMachine, trim)
+	s.check(err)
 }
 
 func (s *site) undoMistake() {
