@@ -33,12 +33,19 @@ func (switchMapper) Decode(ctx *kong.DecodeContext, target reflect.Value) error 
 	return nil
 }
 
-// decodeText reads a plain string. The parser's own mapper puts U+FFFD in place of what is not UTF-8, and so names another key or file.
-func decodeText(ctx *kong.DecodeContext, target reflect.Value) error {
-	if text, ok := ctx.Scan.Peek().Value.(string); ok && !utf8.ValidString(text) {
-		return fmt.Errorf("%.60q is not UTF-8", text)
-	}
-	return ctx.Scan.PopValueInto("string", target.Addr().Interface())
+// onlyUTF8 guards the parser's own mapper of strings, or of those with a type. That puts U+FFFD in place of what is not UTF-8,
+// and so names another key or file.
+func onlyUTF8(typeName string) kong.MapperFunc {
+	parsers := kong.NewRegistry().RegisterDefaults()
+	own := parsers.ForNamedType(typeName, reflect.TypeFor[string]())
+	guarded := kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if text, ok := ctx.Scan.Peek().Value.(string); ok && !utf8.ValidString(text) {
+			return fmt.Errorf("%.60q is not UTF-8", text)
+		}
+		return own.Decode(ctx, target)
+	})
+	parsers.RegisterName(typeName, guarded) // own looks there for the mapper of a list's items.
+	return guarded
 }
 
 // logLevel also takes "warning".

@@ -39,3 +39,16 @@ func TestAnArgumentThatIsNotUTF8NamesNoOtherKey(t *testing.T) {
 	must(newParser(t.Context(), &line).Parse([]string{"get", "Mü\ufffd"}))(t)
 	equal(t, "a key in UTF-8", line.Get.Key, "Mü\ufffd")
 }
+
+func TestAPathThatIsNotUTF8NamesNoOtherFile(t *testing.T) {
+	for _, args := range [][]string{
+		{"backup", "--to"}, {"init", "--authority"}, {"publish"}, {"core", "--data-dir"}, {"issue", "client", "--request"},
+		{"lab", "merge", "scenario", "first"}, {"archive", "--to"}, {"restore", "--from"},
+	} {
+		_, err := newParser(t.Context(), new(commandLine)).Parse(append(args, "/M\xfchlheim"))
+		contains(t, fmt.Sprint(args), fmt.Sprint(err), `"/M\xfchlheim" is not UTF-8`)
+	}
+	var line commandLine
+	must(newParser(t.Context(), &line).Parse([]string{"backup", "--data-dir", "/data", "--to", "/Mühlheim"}))(t)
+	equal(t, "a path in UTF-8", line.Backup.To, "/Mühlheim")
+}
