@@ -96,8 +96,12 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 
 func (c *archiveCommand) acceptGap(gap archive.Gap, why *archive.LackError) error {
 	if !c.AcceptGaps {
+		flags := "--accept-gaps"
+		if c.Replace { // This run has not taken the other copy's place.
+			flags = "--register " + *c.Register + " --replace " + flags
+		}
 		return fmt.Errorf("the archive lacks %v, and on every core %s; put back its objects from a copy or, "+
-			"to give them up, run 'tidewater archive' once with --accept-gaps", gap, why.Error())
+			"to give them up, run 'tidewater archive' once with %s", gap, why.Error(), flags)
 	}
 	fmt.Fprintf(os.Stderr, "tidewater: giving up %v\n", gap)
 	return nil

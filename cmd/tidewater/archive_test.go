@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/tidewater/internal/rigs/devcluster"
 	"tidewater.example/tidewater/internal/rigs/process/processtest"
+	"tidewater.example/tidewater/internal/storage/archive"
 	"tidewater.example/tidewater/internal/storage/archive/s3/s3test"
 )
 
@@ -149,5 +150,13 @@ func TestAClusterIsRestoredFromABucket(t *testing.T) {
 	ofHistory := regexp.MustCompile(`"(epoch|proof)":[^,}]*`)
 	if after := succeeds(t, "", tail...); ofHistory.ReplaceAllString(after, "") != ofHistory.ReplaceAllString(before, "") {
 		t.Errorf("the commands were\n%.300s\nand are now\n%.300s", before, after)
+	}
+}
+
+// A run that a gap stops has passed no token, so its store is still outdated to one without --replace.
+func TestTheAdviceOnAGapKeepsReplace(t *testing.T) {
+	for replace, want := range map[bool]string{false: "once with --accept-gaps", true: "once with --register main --replace --accept-gaps"} {
+		c := archiveCommand{Register: new("main"), Replace: replace}
+		contains(t, "the advice", fmt.Sprint(c.acceptGap(archive.Gap{}, new(archive.LackError))), want)
 	}
 }
