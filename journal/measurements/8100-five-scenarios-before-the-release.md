@@ -47,7 +47,32 @@ One run broke a promise: v0.5.0's with 57.5% stolen had 3,348,670 late pairs. No
 - **stalling-hosts** and **cores-come-back** meet their targets in every run.
 - Receivers take about 4 CPU-s/GB at the peak, as v0.5.0's do, where the aims are 2.7 and, packed, 3.2.
 
-Not run: herd, storm-dispatch, depot-storm, night, orphans, fleet-hubs-night, 30% of hosts stalling, and cores-come-back with an absence of 5 minutes.
+Not run: storm-dispatch, depot-storm, night, orphans, fleet-hubs-night, 30% of hosts stalling, and cores-come-back with an absence of 5 minutes.
+
+## Broadband again, and herd
+
+The guess that broadband had got worse was wrong. These pairs are of 1eb9161a, in turn with v0.5.0. Stolen time is here the host's count of waits, over 32 threads and the run's length.
+
+| scenario | program | stolen, % | p50 | p99 | worst | p99 to commit | commit gap | CPU-s/GB | late pairs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| broadband | v0.5.0 | 34 | 9765 | 65536 | 66550 | 65536 | 383 | 4.7 | 186,864 |
+| broadband | 1eb9161a | 27 | 762 | 5505 | 6716 | 5374 | 471 | 4.0 | 9,998 |
+| broadband | v0.5.0 | 4.9 | 100 | 1229 | 2502 | 1106 | 158 | 4.0 | 0 |
+| broadband | 1eb9161a | 0.1 | 86 | 147 | 265 | 119 | 69 | 4.0 | 0 |
+| broadband | v0.5.0 | 0.1 | 77 | 129 | 299 | 104 | 72 | 4.0 | 0 |
+| broadband | 1eb9161a | 0.1 | 75 | 123 | 257 | 102 | 75 | 4.1 | 0 |
+| broadband | v0.5.0 | 0.3 | 80 | 139 | 266 | 110 | 55 | 4.1 | 0 |
+| broadband | 1eb9161a | 0.3 | 79 | 132 | 269 | 106 | 75 | 4.2 | 0 |
+| broadband | v0.5.0 | 0.2 | 76 | 124 | 256 | 102 | 57 | 4.1 | 0 |
+| broadband | 1eb9161a | 0.2 | 75 | 118 | 238 | 101 | 60 | 4.1 | 0 |
+| herd | v0.5.0 | 7.9 | 77 | 418 | 964 | | 57 | 9.2 | 0 |
+| herd | 1eb9161a | 1.5 | 67 | 293 | 741 | | 26 | 8.5 | 0 |
+| herd | v0.5.0 | 0.2 | 65 | 270 | 752 | | 21 | 7.8 | 0 |
+| herd | 1eb9161a | 0.2 | 65 | 264 | 627 | | 17 | 8.1 | 0 |
+| herd | v0.5.0 | 0.1 | 65 | 238 | 617 | | 12 | 7.7 | 0 |
+| herd | 1eb9161a | 0.0 | 65 | 274 | 784 | | 17 | 8.0 | 0 |
+
+In the three pairs with equal stolen time, broadband's p99 is 0.95 of v0.5.0's. Herd's is no better, and its receivers take 4% more processor time.
 
 ## The file of cores-come-back
 
