@@ -37,7 +37,7 @@ So 191 last for over 12 minutes. The printing run showed this for pauses of abou
 `TestADeadLeaderIsReplacedInTimeAMinuteAfterManyFailedBallots` shows it in virtual time: 4.02 s after 30 failed ballots and a calm minute, and under 0.5 s without them. [8001](../bugs/consensus/8001-failed-ballots-were-counted-without-a-bound.md) has since bounded the count.
 A bound of 8 on the count made that test pass, but would not help right after the failures. For that, a silent leader should get only the undoubled allowance.
 Neither is made yet: both change the timers of elections, and have not been through the simulations. It is a
-[known issue](../../docs/known-issues.md#after-many-failed-ballots-a-dead-leader-can-stay-in-place-for-4-s).
+[known issue](../../docs/known-issues.md#just-after-many-failed-ballots-a-dead-leader-can-stay-in-place-for-4-s).
 
 ## The others that did not pass as they were
 
