@@ -34,10 +34,10 @@ that the leader was silent. They then waited in `complaintsStand`, because a com
 That wait is the allowance, which doubles with each failed ballot, up to 4 s. The count of those has no bound, was seen at 191, and comes down by one in each allowance.
 So 191 last for over 12 minutes. The printing run showed this for pauses of about 2 s, which ended with the comeback. Those of over 4 s fit it, but were not traced.
 
-`TestADeadLeaderIsReplacedInTimeAMinuteAfterManyFailedBallots` shows it in virtual time: 4.02 s after 30 failed ballots and a calm minute, and under 0.5 s without them. [8001](../bugs/consensus/8001-failed-ballots-were-counted-without-a-bound.md) has since bounded the count.
+`TestADeadLeaderIsReplacedInTimeAMinuteAfterManyFailedBallots` shows it in virtual time: 4.02 s after 30 failed ballots and a calm minute, and under 0.5 s without them. [8001](../bugs/consensus/8001-failed-ballots-were-counted-without-a-bound.md) tried a bound on the count.
 A bound of 8 on the count made that test pass, but would not help right after the failures. For that, a silent leader should get only the undoubled allowance.
 Neither is made yet: both change the timers of elections, and have not been through the simulations. It is a
-[known issue](../../docs/known-issues.md#just-after-many-failed-ballots-a-dead-leader-can-stay-in-place-for-4-s).
+[known issue](../../docs/known-issues.md#after-many-failed-ballots-a-dead-leader-can-stay-in-place-for-4-s).
 
 ## The others that did not pass as they were
 

@@ -163,9 +163,6 @@ func (t *Tuner) judgeLinks(v *paxos.View, override Override, o *paxos.Opinion) {
 	}
 }
 
-// mostFailed bounds the count of failed ballots, since each takes an allowance to forget.
-const mostFailed = 8
-
 // takeovers counts the ballots that have failed in a row.
 type takeovers struct {
 	ballot record.Ballot
@@ -183,9 +180,9 @@ type takeovers struct {
 // The doubling ends at twice the promise, or a run of failed ballots would leave a
 // candidate that cannot win in place for half a minute.
 func (t *Tuner) allowance(d detail) time.Duration {
-	const trips, syncs = 3, 4
+	const trips, syncs, mostDoublings = 3, 4, 8
 	once := max(d.patience, d.successorPatience) + t.beat + trips*(d.majorityTrip+d.queue) + syncs*t.sync.Quantile(0.9)
-	return min(once<<min(t.takeovers.failed, mostFailed), max(4*once, 2*stream.DeliveryDeadline))
+	return min(once<<min(t.takeovers.failed, mostDoublings), max(4*once, 2*stream.DeliveryDeadline))
 }
 
 // complaint returns why the current ballot should end, if it should.
@@ -194,7 +191,7 @@ func (t *Tuner) complaint(v *paxos.View, o paxos.Opinion, d detail) paxos.Reason
 	owner, won := v.Leader()
 	if ballot != k.ballot {
 		if ballot.Round > k.ballot.Round && k.workedAt == 0 {
-			k.failed = min(k.failed+1, mostFailed)
+			k.failed++
 		}
 		k.ballot, k.workedAt = ballot, 0
 	}
