@@ -24,8 +24,14 @@ import (
 // event is an acknowledgment or a delivery.
 type event struct {
 	index, client, seq uint64
-	at                 time.Time
+	// at counts from began. It holds no pointer, so that the collector has no record to scan.
+	at time.Duration
 }
+
+var began = time.Now()
+
+// newRecord has room for a whole run. Growing copies it, which has stalled the recorder for half a second.
+func newRecord() []event { return make([]event, 0, 1<<21) }
 
 func payload(client, seq uint64) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "%d/%d,", client, seq), 1+int(seq%97))
@@ -55,7 +61,7 @@ type reader struct {
 }
 
 func (c *cluster) startLoad(clients, perSecond int, first uint64) *load {
-	l := &load{cluster: c, first: first, highest: first}
+	l := &load{cluster: c, first: first, highest: first, acked: newRecord()}
 	var sending, reading context.Context
 	sending, l.stopSending = context.WithCancel(c.ctx)
 	reading, l.stopReading = context.WithCancel(c.ctx)
@@ -63,7 +69,7 @@ func (c *cluster) startLoad(clients, perSecond int, first uint64) *load {
 	c.Cleanup(l.reading.Wait)
 	for _, n := range c.Nodes {
 		if n.Role == identity.Receiver && n.Name != c.dead {
-			r := &reader{name: n.Name}
+			r := &reader{name: n.Name, delivered: newRecord()}
 			r.lastIndex.Store(first)
 			l.readers = append(l.readers, r)
 			l.reading.Go(func() { l.read(reading, r, n.API) })
@@ -86,7 +92,7 @@ func (l *load) send(ctx context.Context, client *tidewater.Client, every time.Du
 			l.fail(r.Err)
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			l.acked = append(l.acked, event{r.Index, id, seq, time.Now()})
+			l.acked = append(l.acked, event{r.Index, id, seq, time.Since(began)})
 			l.highest = max(l.highest, r.Index)
 			l.longestWait = max(l.longestWait, time.Since(sentAt))
 		})
@@ -157,7 +163,7 @@ func (r *reader) take(c *v1.Command) error {
 	if c.GetKey() != "" {
 		return nil
 	}
-	r.delivered = append(r.delivered, event{c.GetIndex(), c.GetClient(), c.GetSeq(), time.Now()})
+	r.delivered = append(r.delivered, event{c.GetIndex(), c.GetClient(), c.GetSeq(), time.Since(began)})
 	if !bytes.Equal(c.GetData(), payload(c.GetClient(), c.GetSeq())) {
 		return fmt.Errorf("%s delivered other bytes at index %d", r.name, c.GetIndex())
 	}
@@ -195,13 +201,13 @@ func (l *load) finish() (gap, lag time.Duration) {
 	l.stopReading()
 	l.reading.Wait()
 	for i, ack := range l.acked[1:] {
-		gap = max(gap, ack.at.Sub(l.acked[i].at))
+		gap = max(gap, ack.at-l.acked[i].at)
 	}
 	slices.SortFunc(l.acked, func(a, b event) int { return cmp.Compare(a.index, b.index) })
 	for _, r := range l.readers {
 		l.compare(r.name, r.delivered)
 		for i, ack := range l.acked {
-			lag = max(lag, r.delivered[i].at.Sub(ack.at))
+			lag = max(lag, r.delivered[i].at-ack.at)
 		}
 	}
 	return gap, lag

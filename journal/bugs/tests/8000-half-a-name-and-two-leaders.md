@@ -51,3 +51,10 @@ start at once. I take that for a question to them that timed out, and did not tr
 | **The detector runs the tests that are neither long nor of processes, and three pages of the manual on real nodes** | Every test still runs without it, unchanged. Those pages, and a test in virtual time, had shown the spool's race |
 
 This is less cover for races than before. docs/testing.md has the command for the rest.
+
+## The timed roll's recorder stalled itself
+
+On that host the timed roll saw 1.07 s between two commits, for a limit of 200 ms, and 1.11 s to a delivery. No core had asked for another leader but at its own stop, so the cores
+had seen no such pause. I first suspected the disk, and then the host, whose stalls were under 60 ms. The slow run had 370,000 commands, and the recorder appended them to slices, one under the lock that every
+acknowledgment takes. Seven such slices, grown in a program of their own on the idle machine, stalled for 120 to 530 ms, since new pages are dear there. That is the likely cause, and not a proved one.
+The records now have their room from the start. The limits, the load and the faults are unchanged.
