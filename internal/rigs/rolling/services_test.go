@@ -1,9 +1,13 @@
 package rolling
 
 import (
+	"bufio"
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,16 +103,39 @@ func (s *services) startWorker(node int, program string) {
 	if earlier := s.workers[node]; earlier != nil {
 		s.must(earlier.Exited())
 		earlier.Stop()
-		log, err := os.ReadFile(s.logFile(name))
-		s.must(err)
-		for line := range strings.Lines(string(log)) {
-			var command struct{ Index uint64 }
-			if json.Unmarshal([]byte(line), &command) == nil {
-				from = command.Index + 1
+		var last []byte
+		for line := range s.linesOf(name) {
+			if bytes.HasPrefix(line, []byte("{")) && bytes.HasSuffix(line, []byte("}")) {
+				last = append(last[:0], line...)
 			}
+		}
+		if last != nil {
+			var command struct{ Index uint64 }
+			s.must(json.Unmarshal(last, &command))
+			from = command.Index + 1
 		}
 	}
 	s.workers[node] = s.background(name, program, "tail", "--node", depot, "--name", workerName, "--json", "--from", fmt.Sprint(from))
+}
+
+// linesOf yields the lines that a log has now, each valid until the next. A worker's has hundreds of megabytes,
+// and a copy of that would stop this whole process, which times the commits.
+func (s *services) linesOf(name string) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		log, err := os.Open(s.logFile(name))
+		s.must(err)
+		defer func() { s.must(log.Close()) }()
+		info, err := log.Stat()
+		s.must(err)
+		lines := bufio.NewScanner(io.LimitReader(log, info.Size()))
+		lines.Buffer(make([]byte, 1<<20), 4<<20)
+		for lines.Scan() {
+			if !yield(lines.Bytes()) {
+				return
+			}
+		}
+		s.must(lines.Err())
+	}
 }
 
 // pass is one roll of all nodes that live.
@@ -183,9 +210,11 @@ func (s *services) checkAwait(program string) {
 		return nil
 	})
 	for _, node := range s.depots {
-		log, err := os.ReadFile(s.logFile("worker-at-" + s.Nodes[node].Name))
-		s.must(err)
-		if !strings.Contains(string(log), `"index":`+index+",") {
+		wanted, found := []byte(`"index":`+index+","), false
+		for line := range s.linesOf("worker-at-" + s.Nodes[node].Name) {
+			found = found || bytes.Contains(line, wanted)
+		}
+		if !found {
 			s.Fatalf("await has passed the worker at %s, which lacks index %s", s.Nodes[node].Name, index)
 		}
 	}

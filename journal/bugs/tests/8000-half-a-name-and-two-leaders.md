@@ -48,7 +48,7 @@ start at once. I take that for a question to them that timed out, and did not tr
 |---|---|
 | Longer deadlines under the detector | They are the product's own, or limits of fault tests |
 | Fewer tests at a time | Not tried. It lengthens a run that is already near its limit |
-| **The detector runs the tests that are neither long nor of processes, and three pages of the manual on real nodes** | Every test still runs without it, unchanged. Those pages, and a test in virtual time, had shown the spool's race |
+| **The detector runs the tests that `-short` leaves, among them eight pages of the manual on real nodes** | Every test still runs without it, unchanged. Those pages, and a test in virtual time, had shown the spool's race |
 
 This is less cover for races than before. docs/testing.md has the command for the rest.
 
@@ -56,5 +56,6 @@ This is less cover for races than before. docs/testing.md has the command for th
 
 On that host the timed roll saw 1.07 s between two commits, for a limit of 200 ms, and 1.11 s to a delivery. No core had asked for another leader but at its own stop, so the cores
 had seen no such pause. I first suspected the disk, and then the host, whose stalls were under 60 ms. The slow run had 370,000 commands, and the recorder appended them to slices, one under the lock that every
-acknowledgment takes. Seven such slices, grown in a program of their own on the idle machine, stalled for 120 to 530 ms, since new pages are dear there. That is the likely cause, and not a proved one.
-The records now have their room from the start. The limits, the load and the faults are unchanged.
+acknowledgment takes. Seven such slices, grown in a program of their own on the idle machine, stalled for 120 to 530 ms, since new pages are dear there. The records now have their room from the start,
+but the next run saw 1.76 s, so that was not the main cause. The test also read each worker's whole log, hundreds of megabytes, into memory and copied it. The collector cannot interrupt such a copy, and
+stops all else while it waits. Parsing every line also made each pass take a minute, and so the logs longer still. It now scans them line by line. The limits, the load and the faults are unchanged.
