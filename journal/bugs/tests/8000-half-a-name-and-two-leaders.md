@@ -59,3 +59,10 @@ had seen no such pause. I first suspected the disk, and then the host, whose sta
 acknowledgment takes. Seven such slices, grown in a program of their own on the idle machine, stalled for 120 to 530 ms, since new pages are dear there. The records now have their room from the start,
 but the next run saw 1.76 s, so that was not the main cause. The test also read each worker's whole log, hundreds of megabytes, into memory and copied it. The collector cannot interrupt such a copy, and
 stops all else while it waits. Parsing every line also made each pass take a minute, and so the logs longer still. It now scans them line by line. The limits, the load and the faults are unchanged.
+
+With both changes the two rolls had gaps of 69 ms on that host. On another, the unchanged test passed three times in three on 5d3dc9ac, and on daa1a262 failed once, with 1.12 s, while time was stolen.
+
+## Open: no spool to rot
+
+On 3228cfe9, `TestPromisesHoldThroughFaults` failed because `rotSpools` found no receiver with a spool's file. Every other rule held. **It is not traced.** Either all spools may be empty at
+that moment, and the fault should wait for a file, or receivers failed to write them. The same test had passed on d6be4355.
